@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>org.evbuf</groupId>
   <artifactId>evbuf-parent</artifactId>
-  <version>0.17.0</version>
+  <version>0.18.0</version>
   <packaging>pom</packaging>
   <name>evbuf</name>
   <description>A replicated event-building buffer between detector readout and a filter farm.</description>

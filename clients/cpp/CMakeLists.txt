@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.21)
-project(evbuf VERSION 0.17.0 LANGUAGES CXX
+project(evbuf VERSION 0.18.0 LANGUAGES CXX
         DESCRIPTION "Put fragments into an evbuf cluster and claim its events")
 
 if(PROJECT_IS_TOP_LEVEL AND NOT CMAKE_BUILD_TYPE)

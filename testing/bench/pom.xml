@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.evbuf</groupId>
     <artifactId>evbuf-parent</artifactId>
-    <version>0.17.0</version>
+    <version>0.18.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>evbuf-bench</artifactId>

@@ -20,13 +20,11 @@ AGAIN = ("UNKNOWN", "NO_MAJORITY")
 class Operator:
     """One thread's calls, which go to each language in turn."""
 
-    def __init__(self, testbed, name, calls):
+    def __init__(self, testbed, name, calls, gateway=None):
         self._calls = calls
+        how = {"name": f"-{name}", "piped": True, "gateway": gateway}
         self._programs = itertools.cycle(
-            [
-                testbed.program(language, "operator", "operator", name=f"-{name}", piped=True)
-                for language in LANGUAGES
-            ]
+            [testbed.program(language, "operator", "operator", **how) for language in LANGUAGES]
         )
 
     def __call__(self, command, run, first=0, last=0, name=""):

@@ -15,19 +15,23 @@ def violations(record, room_bytes):
     yield from _head_start(record)
     yield from manifests(record)
     for run in FIRST_EVENTS:
-        events = {number: event for (of, number), event in record.events.items() if of == run}
-        orders = {command: record.done(command, run) for command in ORDERS}
-        orders["ended"] = [call for call in orders["ended"] if call.reply == ["1"]]
-        for number, event in events.items():
-            for promise, what in EventRules(number, event, orders, record.outages).check():
-                yield promise, f"run {run}, event {number}: {what}\n    {event}"
-        for scan in record.done("scan", run):
-            yield from _scan(scan, events, orders)
-        ledgers = defaultdict(list)
-        for call in record.done("block", run):
-            ledgers[call.first].append(call)
-        for block, calls in ledgers.items():
-            yield from _block(block, calls, events, orders)
+        yield from of_run(record, run)
+
+
+def of_run(record, run):
+    events = {number: event for (of, number), event in record.events.items() if of == run}
+    orders = {command: record.done(command, run) for command in ORDERS}
+    orders["ended"] = [call for call in orders["ended"] if call.reply == ["1"]]
+    for number, event in events.items():
+        for promise, what in EventRules(number, event, orders, record.outages).check():
+            yield promise, f"run {run}, event {number}: {what}\n    {event}"
+    for scan in record.done("scan", run):
+        yield from _scan(scan, events, orders)
+    ledgers = defaultdict(list)
+    for call in record.done("block", run):
+        ledgers[call.first].append(call)
+    for block, calls in ledgers.items():
+        yield from _block(block, calls, events, orders)
 
 
 def _scan(scan, events, orders):

@@ -17,8 +17,9 @@ CAPACITY_MIB = 256
 PATIENCE_S = 120
 
 
-def build():
-    settings = ["-S", HERE, "-B", BUILT, "-DCMAKE_BUILD_TYPE=Release"]
+def build(release=CHECKOUT):
+    """With the C++ library of that checkout or unpacked release."""
+    settings = ["-S", HERE, "-B", BUILT, "-DCMAKE_BUILD_TYPE=Release", f"-DRELEASE={release}"]
     subprocess.check_output(["cmake", *settings])
     subprocess.check_output(["cmake", "--build", BUILT, "--parallel", "8"])
 
@@ -104,18 +105,22 @@ class Testbed(contextlib.ExitStack):
         self.archiver = self._service("archiver", "worker", "archive", "--run", 1, *files)
         self.await_health()
 
-    def call(self, *words):
-        command = [str(word) for word in (self.options.evbuf, *words)]
+    def call(self, *words, evbuf=None, check=True):
+        """Returns what it prints."""
+        command = [str(word) for word in (evbuf or self.options.evbuf, *words)]
         with (self.folder / "commands.log").open("a") as log:
-            subprocess.check_call(command, env=self._as("operator"), stdout=log, stderr=log)
+            pipes = {"stdout": subprocess.PIPE, "stderr": log, "text": True}
+            done = subprocess.run(command, env=self._as("operator"), check=check, **pipes)
+            log.write(done.stdout)
+        return done.stdout
 
     def await_health(self):
         self.call("cluster", "wait", "--wait", f"{PATIENCE_S}s")
         until("the gateways", lambda: all(map(_listens, self.ports.values())))
 
-    def program(self, language, role, *words, name="", piped=False):
+    def program(self, language, role, *words, name="", piped=False, gateway=None):
         """Batch workers take the Unix socket, and the others TCP."""
-        address = f"localhost:{self.ports[role]}"
+        address = f"localhost:{self.ports[gateway or role]}"
         if words[0] == "batches":
             address = str(self.folder / f"{role}.socket")
         name = "-".join(map(str, (language, *words))) + name
@@ -133,7 +138,10 @@ class Testbed(contextlib.ExitStack):
         return self._service(f"{role}-gateway", role, "gateway", *addresses)
 
     def _service(self, name, role, *words):
-        return self._own(Process(self.folder, name, [self.options.evbuf, *words], self._as(role)))
+        return self.spawn(name, role, [self.options.evbuf, *words])
+
+    def spawn(self, name, role, command):
+        return self._own(Process(self.folder, name, command, self._as(role)))
 
     def _own(self, process):
         self.callback(lambda: process.child.poll() is None and process.kill())

@@ -4,7 +4,7 @@
   <parent>
     <groupId>org.evbuf</groupId>
     <artifactId>evbuf-parent</artifactId>
-    <version>0.17.0</version>
+    <version>0.18.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>evbuf-simulator</artifactId>
@@ -12,7 +12,7 @@
   <properties>
     <!-- Pauses take no simulated time, so only the collector's throughput counts. -->
     <!-- Each planted bug compiles its own copy of the classes. -->
-    <argLine>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC -XX:ReservedCodeCacheSize=512m</argLine>
+    <argLine>-XX:TieredStopAtLevel=1 -XX:+UseParallelGC -XX:ReservedCodeCacheSize=1536m</argLine>
     <!-- The tests run side by side as threads. -->
     <forkCount>1</forkCount>
   </properties>

@@ -1,5 +1,5 @@
 // Version 2 of the Redis protocol, read in place. hiredis allocates twice for each item and copies
-// each value twice, which was half of a filter's CPU (journal/gateway-cost.md).
+// each value twice, which was half of a filter's CPU (journal/decisions/gateway-cost.md).
 #pragma once
 
 #include <cstdint>

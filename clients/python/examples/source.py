@@ -8,6 +8,17 @@ import argparse
 import evbuf
 
 
+def decide(client: evbuf.Client, claim: evbuf.Claim) -> evbuf.Action:
+    if claim.event % 100 != 0:
+        return evbuf.Action.delete(claim)
+    size = sum(len(data) for data in client.read(claim).values())
+    return evbuf.Action.keep(claim, "physics", str(size).encode())
+
+
+def passes(error: ConnectionError | evbuf.RefusedError) -> bool:
+    return isinstance(error, (ConnectionError, evbuf.StaleTokenError)) or error.answer.retryable
+
+
 def main(run: int) -> None:
     finished = 0
 
@@ -21,14 +32,17 @@ def main(run: int) -> None:
     ):
         while True:
             claim = source.next(wait_ms=500)
-            if claim is None:
-                if client.has_ended(run):
+            # A source outlasts a failover or a gateway's restart by itself, but a call doesn't.
+            try:
+                if claim is not None:
+                    source.done(decide(client, claim))
+                elif client.has_ended(run):
                     break
-            elif claim.event % 100 == 0:
-                size = sum(len(data) for data in client.read(claim).values())
-                source.done(evbuf.Action.keep(claim, "physics", str(size).encode()))
-            else:
-                source.done(evbuf.Action.delete(claim))
+            except (ConnectionError, evbuf.RefusedError) as error:
+                if not passes(error):
+                    raise
+                if claim is not None:
+                    source.done(evbuf.Action.give_back(claim))
     print(f"finished {finished} events")
 
 

@@ -24,10 +24,12 @@
       <outputDirectory>.</outputDirectory>
       <includes>
         <include>CHANGELOG.md</include>
+        <include>changelog/**</include>
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>journal/**</include>
         <include>archive/README.md</include>
+        <include>gateway/README.md</include>
         <include>monitor/README.md</include>
         <include>server/*.md</include>
         <include>testing/*.md</include>

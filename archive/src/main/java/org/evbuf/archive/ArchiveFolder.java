@@ -222,18 +222,36 @@ final class ArchiveFolder {
   private void add(Path file, Content content, Runnable onAppeared) throws IOException {
     Path folder = Objects.requireNonNull(file.getParent());
     Path partial = newPartial(folder);
-    try {
-      write(content, partial, accessIn(folder));
-      publish(partial, file, onAppeared);
-    } catch (IOException failure) {
-      boolean ownVolume = !partial.startsWith(root.resolve(PARTIAL));
-      throw afterRemoving(List.of(partial), ownVolume ? failureOf(folder, failure) : failure);
+    try (MountPin pin = pinBeside(partial, folder)) {
+      try {
+        Content pinned =
+            draft -> {
+              pin.noteDraft(draft.path);
+              content.writeTo(draft);
+            };
+        write(pinned, partial, accessIn(folder));
+        publish(partial, file, onAppeared);
+      } catch (IOException failure) {
+        throw afterRemoving(List.of(partial), failureOfDraft(partial, folder, failure));
+      }
+      // Every level, every time: another archiver may have made a folder and died before its sync.
+      sync.force(root);
+      syncBelowRoot(folder);
+      // The file counts only if it is on the volume that is there now.
+      pin.requireOn(volumes.requireNoted(folder));
     }
-    // Every level, every time: another archiver may have made a folder and died before its sync.
-    sync.force(root);
-    syncBelowRoot(folder);
-    // The syncs count only if the volume is still there.
-    volumes.requireNoted(folder);
+  }
+
+  private MountPin pinBeside(Path partial, Path folder) throws IOException {
+    try {
+      return volumes.pin(partial.resolveSibling("pin-" + partial.getFileName()));
+    } catch (IOException failure) {
+      throw failureOfDraft(partial, folder, failure);
+    }
+  }
+
+  private IOException failureOfDraft(Path partial, Path folder, IOException cause) {
+    return partial.startsWith(root.resolve(PARTIAL)) ? cause : failureOf(folder, cause);
   }
 
   private static PartialFailure failureOf(Path folder, IOException cause) {
@@ -260,7 +278,7 @@ final class ArchiveFolder {
   private void publish(Path partial, Path file, Runnable onAppeared) throws PartialFailure {
     Path folder = file.resolveSibling("");
     try {
-      // A draft beneath a volume that went meanwhile fails here, or is hidden from the rename.
+      // So that no folder is made beneath a volume that went meanwhile.
       volumes.requireNoted(folder);
       Files.createDirectories(Volumes.realPath(folder), accessIn(folder).ofFolder());
       Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);

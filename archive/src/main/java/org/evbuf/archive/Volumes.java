@@ -39,7 +39,7 @@ public final class Volumes {
       Executors.newCachedThreadPool(new DefaultThreadFactory("evbuf-fstab", true));
 
   /** A file can be renamed only within one. */
-  public record Volume(String mountPoint, Object device) {}
+  public record Volume(String mountId, Object device) {}
 
   /** A marker's path, and the disk or server that has it. */
   public record Marked(String marker, String place) {}
@@ -96,6 +96,7 @@ public final class Volumes {
   }
 
   private final Path mounts;
+  private final MountPin.Kernel kernel;
   private final MountTable fstab;
   private final List<MountTable> used;
 
@@ -111,8 +112,9 @@ public final class Volumes {
   /** Where the paths in fstab lead, as they may pass through links. */
   private final Map<String, CompletableFuture<String>> realPoints = new ConcurrentHashMap<>();
 
-  Volumes(Path mounts, Path fstab, List<Path> used) {
+  Volumes(Path mounts, MountPin.Kernel kernel, Path fstab, List<Path> used) {
     this.mounts = mounts;
+    this.kernel = kernel;
     this.fstab = new MountTable(fstab);
     this.used = used.stream().map(MountTable::new).toList();
   }
@@ -123,7 +125,8 @@ public final class Volumes {
     // Java gives a user without an account the home "?".
     lists.removeIf(list -> !list.isAbsolute() && !LocalPath.isStateFolderChosen());
     listOutsideHome(Path.of("/var/tmp")).ifPresent(lists::add);
-    return new Volumes(Path.of("/proc/self/mountinfo"), Path.of("/etc/fstab"), lists);
+    return new Volumes(
+        Path.of("/proc/self/mountinfo"), MountPin::mountOf, Path.of("/etc/fstab"), lists);
   }
 
   /** A home may be absent, or new at each start. Nothing if another user has taken the place. */
@@ -170,6 +173,11 @@ public final class Volumes {
     return volume;
   }
 
+  /** Makes a file, whose name must be unique, until the result is closed. */
+  MountPin pin(Path file) throws IOException {
+    return new MountPin(file, kernel);
+  }
+
   /** A folder keeps its marker when a volume is mounted over it, and shows again without that. */
   private void requireAsWholeAsBefore(Mount holder) throws IOException {
     for (MountTable list : used) {
@@ -201,7 +209,7 @@ public final class Volumes {
     String real = realPath(folder).toString();
     mounted.volumesAbove(real).forEach(this::note);
     return new Volume(
-        mounted.at(real).point(),
+        mounted.at(real).id(),
         Files.getAttribute(existingPart(folder.toAbsolutePath()), "unix:dev"));
   }
 
@@ -273,7 +281,7 @@ public final class Volumes {
   /**
    * Where a folder is, or would be made, once links are followed.
    *
-   * @throws IOException if a link on the way leads nowhere
+   * @throws IOException if a link or a {@code ..} on the way leads nowhere
    */
   public static Path realPath(Path folder) throws IOException {
     Path whole = folder.toAbsolutePath();
@@ -282,6 +290,12 @@ public final class Volumes {
       throw new IOException(
           "the link %s leads to %s, which is not there"
               .formatted(existing, Files.readSymbolicLink(existing)));
+    }
+    for (int name = existing.getNameCount(); name < whole.getNameCount(); name++) {
+      if (whole.getName(name).toString().equals("..")) {
+        throw new IOException(
+            "%s leads nowhere, as the folder before its .. is not there".formatted(folder));
+      }
     }
     return existing.toRealPath().resolve(existing.relativize(whole)).normalize();
   }

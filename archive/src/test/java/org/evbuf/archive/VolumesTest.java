@@ -10,6 +10,8 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +26,7 @@ class VolumesTest {
   private Path point;
   private Path kept;
   private List<Path> lists;
+  private Predicate<Path> landsBeneath = file -> false;
 
   @BeforeEach
   void mountAVolume(@TempDir Path folder) throws IOException {
@@ -77,7 +80,14 @@ class VolumesTest {
   }
 
   private Volumes volumes() {
-    return new Volumes(top.resolve("mounts"), top.resolve("fstab"), lists);
+    return new Volumes(top.resolve("mounts"), this::mountOf, top.resolve("fstab"), lists);
+  }
+
+  private Optional<String> mountOf(Path open) throws IOException {
+    return Optional.of(
+        landsBeneath.test(open)
+            ? String.valueOf(ROOT)
+            : MountInfo.read(top.resolve("mounts")).at(open.toRealPath().toString()).id());
   }
 
   private static Path storeIn(ArchiveFolder folder) throws IOException {
@@ -503,6 +513,51 @@ class VolumesTest {
     assertThatThrownBy(() -> folder.add(file, whileAbsent)).hasMessageContaining("is not mounted");
     assertThat(file).doesNotExist();
     assertThat(point.resolve(".partial")).isEmptyDirectory();
+  }
+
+  @Test
+  void soDoesOneThatIsThereForEveryLookAndForNoWrite() throws IOException {
+    ArchiveFolder folder = start(point);
+    landsBeneath = file -> true;
+    assertThatThrownBy(() -> storeIn(folder)).hasMessageContaining("not mounted all the while");
+    landsBeneath = file -> false;
+    assertThat(storeIn(folder)).isNotEmptyFile();
+    assertThat(point.resolve(".partial")).isEmptyDirectory();
+  }
+
+  @Test
+  void soDoesOneThatKeepsItsIdWhileItIsMovedAwayOrCovered() throws IOException {
+    ArchiveFolder folder = start(point);
+    landsBeneath = file -> !file.getFileName().toString().startsWith("pin-");
+    assertThatThrownBy(() -> storeIn(folder)).hasMessageContaining("not mounted all the while");
+  }
+
+  @Test
+  void theKernelDoesNotTakeAPinForItsDraft() throws IOException {
+    try (MountPin unused = new MountPin(top.resolve("pin-a draft"), MountPin::mountOf)) {
+      assertThat(MountPin.mountOf(top.resolve("a draft"))).isEmpty();
+    }
+  }
+
+  @Test
+  void theKernelNamesAPinsMountAsItsTableDoes() throws IOException {
+    Path file = top.resolve("a pin");
+    String id = MountInfo.read(Path.of("/proc/self/mountinfo")).at(file.toString()).id();
+    try (MountPin pin = new MountPin(file, MountPin::mountOf)) {
+      pin.requireOn(new Volumes.Volume(id, 0));
+      assertThatThrownBy(() -> pin.requireOn(new Volumes.Volume(id + "0", 0)))
+          .hasMessageContaining("not mounted all the while");
+    }
+  }
+
+  @Test
+  void aPathThroughAMissingFolderMakesNothingBeneathAVolume() throws IOException {
+    inFstab(point);
+    unmount();
+    Files.createSymbolicLink(top.resolve("link"), point);
+    assertThatThrownBy(() -> start(top.resolve("missing/../link/kept")))
+        .hasMessageContaining("leads nowhere");
+    assertThat(point).isEmptyDirectory();
   }
 
   @Test

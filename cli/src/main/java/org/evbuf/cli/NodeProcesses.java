@@ -22,6 +22,9 @@ final class NodeProcesses {
   private static final Duration GRACE = Duration.ofSeconds(10);
   private static final long POLL_MS = 20;
 
+  private static final List<String> IDLE = List.of("sleep", "infinity");
+  private static final String KEPT_FOLDER = "EVBUF_KEPT_FOLDER";
+
   private NodeProcesses() {}
 
   /** By node number. */
@@ -46,6 +49,26 @@ final class NodeProcesses {
             List.of(Main.class.getName(), "node", "--dir", folder),
             List.of(NodeCommand.AND, "--dir", folder))
         .anyMatch(mark -> Collections.indexOfSubList(arguments, mark) >= 0);
+  }
+
+  /** An idle process that keeps a folder's deleted file open. */
+  static ProcessBuilder keeperOf(Path folder, Path lastPath) {
+    ProcessBuilder keeper = new ProcessBuilder(IDLE).redirectInput(lastPath.toFile());
+    keeper.environment().put(KEPT_FOLDER, folder.toString());
+    return keeper;
+  }
+
+  /** Those that {@link #keeperOf} has made for any of these folders. */
+  static List<ProcessHandle> keepers(List<Path> folders) {
+    return ProcessHandle.allProcesses()
+        .filter(process -> Collections.indexOfSubList(commandLineOf(process), IDLE) >= 0)
+        .filter(process -> folders.stream().anyMatch(folder -> keeps(process, folder)))
+        .toList();
+  }
+
+  private static boolean keeps(ProcessHandle process, Path folder) {
+    return wordsOf(process, "environ").contains(KEPT_FOLDER + "=" + folder)
+        && meansTheSame(process, folder);
   }
 
   /** The {@code evbuf server} that looks after a node, unless that has been killed. */

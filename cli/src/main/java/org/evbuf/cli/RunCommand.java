@@ -65,6 +65,7 @@ final class RunCommand {
       List<String> names,
       Map<String, String> labels,
       List<End> endings,
+      @Nullable BigInteger lastEvent,
       List<Gap> leftOut,
       String identity,
       @Nullable Replayed replayOf) {
@@ -76,7 +77,8 @@ final class RunCommand {
           record.settings().types().all().stream().map(Type::of).toList(),
           record.description().names(),
           record.description().labels(),
-          record.settings().endings().stream().map(End::of).toList(),
+          record.openEndings().stream().map(End::of).toList(),
+          record.lastEvent().map(Values::unsigned).orElse(null),
           record.leftOut().stream().map(Gap::of).toList(),
           Provenance.nameOf(record.provenance().identity()),
           record.provenance().replayed().map(Replayed::of).orElse(null));
@@ -107,7 +109,11 @@ final class RunCommand {
         text.append(", and are closed through block ")
             .append(Long.toUnsignedString(settings.blocks().closed() - 1));
       }
-      settings.endings().forEach(ending -> text.append('\n').append(ending));
+      if (state == RunRecord.State.OPEN) {
+        settings.openEndings().forEach(ending -> text.append('\n').append(ending));
+      } else if (lastEvent != null) {
+        text.append("\nits last event is ").append(lastEvent);
+      }
       if (settings.headStartMs() > 0) {
         text.append("\nits events have a head start of ")
             .append(settings.headStartMs())
@@ -136,7 +142,7 @@ final class RunCommand {
     static End of(Ending ending) {
       return new End(
           ending.block().map(Values::unsigned).orElse(null),
-          ending.lastEvent() == Ending.ANY_EVENT ? null : Values.unsigned(ending.lastEvent()),
+          ending.hasLastEvent() ? Values.unsigned(ending.lastEvent()) : null,
           ending.waitMs());
     }
   }

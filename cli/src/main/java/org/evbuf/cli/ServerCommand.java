@@ -9,16 +9,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
+import java.util.stream.Stream;
 import org.evbuf.protocol.net.Addresses;
 import org.evbuf.protocol.net.DurableFiles;
 import org.evbuf.server.node.DataFolder;
+import org.evbuf.server.node.HeldDataFile;
 import org.evbuf.server.node.NodeOptions;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -30,6 +36,8 @@ import picocli.CommandLine.Option;
       "The first start fixes the drives, the nodes and the capacity. Node i takes each port + i."
     })
 final class ServerCommand implements Callable<Integer> {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
+
   @Option(
       names = "--dir",
       paramLabel = "DIR",
@@ -155,13 +163,39 @@ final class ServerCommand implements Callable<Integer> {
   /** A server that was killed has left its nodes running, with nobody to read their logs. */
   private static void stopOrphans(List<Path> folders) throws InterruptedException {
     Collection<ProcessHandle> running = NodeProcesses.running(folders).values();
+    List<ProcessHandle> keepers = NodeProcesses.keepers(folders);
     Optional<ProcessHandle> server =
-        running.stream().flatMap(node -> NodeProcesses.serverOf(node).stream()).findAny();
+        Stream.concat(running.stream(), keepers.stream())
+            .flatMap(node -> NodeProcesses.serverOf(node).stream())
+            .findAny();
     if (server.isPresent()) {
       throw new Failure(
           "a server is running on these drives already, as process " + server.get().pid());
     }
-    NodeProcesses.stop(running.stream().filter(NodeProcesses::isManaged).distinct().toList());
+    List<ProcessHandle> orphans =
+        running.stream().filter(NodeProcesses::isManaged).distinct().toList();
+    awaitRescues(Stream.concat(orphans.stream(), keepers.stream()).toList());
+    NodeProcesses.stop(orphans);
+  }
+
+  /** Only an operator may end a process that keeps a deleted file. No node starts in its place. */
+  private static void awaitRescues(List<ProcessHandle> left) throws InterruptedException {
+    Set<String> said = new HashSet<>();
+    for (List<String> due = rescuesFrom(left); !due.isEmpty(); due = rescuesFrom(left)) {
+      for (String advice : due) {
+        if (said.add(advice)) {
+          LOG.error("This server starts no node while a deleted file is kept. {}", advice);
+        }
+      }
+      TimeUnit.SECONDS.sleep(1);
+    }
+  }
+
+  private static List<String> rescuesFrom(List<ProcessHandle> processes) {
+    return processes.stream()
+        .filter(ProcessHandle::isAlive)
+        .flatMap(process -> HeldDataFile.rescuesFrom(process).stream())
+        .toList();
   }
 
   private int supervise(ServerLayout layout, NodeOptions first) throws InterruptedException {

@@ -33,7 +33,8 @@ record ServerLayout(List<String> drives, int nodes, long capacityBytes) {
 
   /**
    * The numbers of the nodes that share each process, and so its compiled code. They have one
-   * drive, since a drive that hangs can keep a process from ending. See journal/a-node-a-core.md.
+   * drive, since a drive that hangs can keep a process from ending. See
+   * journal/decisions/a-node-a-core.md.
    */
   List<List<Integer>> processes(int cores) {
     int most = Math.max(1, CORES_PER_PROCESS * Math.min(nodes, cores) / cores);

@@ -2,17 +2,20 @@ package org.evbuf.cli;
 
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import org.evbuf.server.node.HeldDataFile;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +31,11 @@ final class Supervisor {
   /** Once every node has failed so often in a row, the fault may be this process's own. */
   private static final int MOST_FAILED_STARTS = 3;
 
-  /** The exit codes after SIGKILL and SIGTERM. */
-  private static final Set<Integer> SIGNALLED = Set.of(137, 143);
+  /** The exit code after SIGTERM, which only an operator sends. */
+  private static final int TERMINATED = 143;
+
+  /** Likewise after SIGKILL, which the kernel sends too. */
+  private static final Set<Integer> SIGNALLED = Set.of(137, TERMINATED);
 
   private final NodeStarter starter;
   private final Map<Path, ProcessHandle> processes = new HashMap<>();
@@ -147,18 +153,60 @@ final class Supervisor {
     } catch (IOException | Failure e) {
       return new End("can't be started: " + e.getMessage(), false);
     }
-    try (BufferedReader log = process.inputReader()) {
-      log.lines().forEach(line -> System.err.println(labelled(line, members)));
-    } catch (IOException | UncheckedIOException e) {
-      LOG.warn("The log of {} can't be read", addressesOf(members), e);
-    }
-    int code = process.waitFor();
+    int code = follow(process, members);
     if (code == Exit.RESTART && !restarting) {
       LOG.info("This server exits for an upgrade. Whatever started it must start it again");
       restarting = true;
       stopping.countDown();
     }
     return new End("has exited with code " + code, SIGNALLED.contains(code));
+  }
+
+  /** Returns its exit code, once it has ended and no deleted file of its nodes is kept. */
+  private int follow(Process process, List<Member> members) throws InterruptedException {
+    Map<Member, HeldDataFile> files = new LinkedHashMap<>();
+    members.forEach(member -> files.put(member, new HeldDataFile(member.folder())));
+    List<Process> keepers = new ArrayList<>();
+    try (BufferedReader log = process.inputReader()) {
+      for (String line = log.readLine(); line != null; line = log.readLine()) {
+        // A new node logs that it serves once it has made its file.
+        files.values().forEach(HeldDataFile::hold);
+        System.err.println(labelled(line, members));
+      }
+    } catch (IOException e) {
+      LOG.warn("The log of {} can't be read", addressesOf(members), e);
+    }
+    int code = process.waitFor();
+    if (code != TERMINATED) {
+      for (Map.Entry<Member, HeldDataFile> file : files.entrySet()) {
+        keepIfDeleted(file.getKey(), file.getValue()).ifPresent(keepers::add);
+      }
+    }
+    files.values().forEach(HeldDataFile::close);
+    for (Process keeper : keepers) {
+      keeper.waitFor();
+    }
+    return code;
+  }
+
+  /** Starts a process in the crashed one's place, which the operator ends in the same way. */
+  private Optional<Process> keepIfDeleted(Member member, HeldDataFile file)
+      throws InterruptedException {
+    Optional<Path> lastPath = file.lastPath();
+    if (lastPath.isEmpty()) {
+      return Optional.empty();
+    }
+    ProcessBuilder idle = NodeProcesses.keeperOf(member.folder(), lastPath.get());
+    do {
+      try {
+        Process keeper = start(member.folder(), idle);
+        LOG.error("Node {} has crashed. {}", member.address, file.rescueFrom(keeper.toHandle()));
+        return Optional.of(keeper);
+      } catch (IOException e) {
+        LOG.error("The deleted file of {} is left only at {}", member.address, lastPath.get(), e);
+      }
+    } while (!stopping.await(MOST_PAUSE_S, TimeUnit.SECONDS));
+    return Optional.empty();
   }
 
   /** Nodes that share a process label their own lines. The rest go to the first node. */

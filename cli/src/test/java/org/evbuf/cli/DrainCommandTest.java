@@ -85,7 +85,8 @@ class DrainCommandTest {
         List.of(),
         node.kin(),
         dropped,
-        NodeRelease.PLAIN);
+        NodeRelease.PLAIN,
+        NodeReport.Flow.NONE);
   }
 
   @Test

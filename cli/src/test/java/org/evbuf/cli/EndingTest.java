@@ -52,9 +52,6 @@ class EndingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/closed-block-forgets-its-last-event.md",
-      withExceptions = AssertionError.class)
   void numbersAfterTheLastEventAreNotMissing() {
     evbuf("put 7 0 0 -");
     evbuf("run close 7 --block 0 --last-event 0 --wait 100ms");
@@ -62,6 +59,32 @@ class EndingTest {
         .atMost(Duration.ofMinutes(1))
         .until(() -> evbuf("run show 7").contains("closed through block 0"));
     assertThat(evbuf("run ledger 7 --block 0")).doesNotContain("1-99");
+    assertThat(output("run close 7 --block 0 --last-event 1")).contains("ended at event 0");
+  }
+
+  @Test
+  void aClosedRunKeepsItsLastEvent() {
+    evbuf("put 7 100 0 -");
+    evbuf("run close 7 --last-event 103 --wait 1h");
+    assertThat(evbuf("run close 7")).contains("is closed", "its last event is 103");
+
+    assertThat(evbuf("run ledger 7 --block 1 --json"))
+        .contains("\"events\":\"100-103\"", "\"missing_events\":\"101-103\"");
+    assertThat(output("run close 7 --last-event 104")).contains("ended at event 103");
+    assertThat(evbuf("run close 7 --last-event 103 --json")).contains("\"last_event\":103");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/block-after-the-last-event-is-missing.md",
+      withExceptions = AssertionError.class)
+  void aBlockAfterTheRunsLastEventLacksNone() {
+    evbuf("put 7 100 0 -");
+    evbuf("run close 7 --last-event 100 --wait 1h");
+    evbuf("run close 7");
+
+    assertThat(evbuf("run ledger 7 --block 2 --json"))
+        .doesNotContain("\"missing_events\":\"200-299\"");
   }
 
   @Test

@@ -45,6 +45,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Operators' commands, on nodes that come back at other addresses, in other zones, or never. */
 @Tag("slow")
@@ -84,6 +85,25 @@ class NodeCommandsTest {
       assertThat(LongStream.range(0, EVENTS))
           .allMatch(event -> client.get(1, event, 0).join().isPresent());
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "journal/bugs/wait-is-silent.md", withExceptions = AssertionError.class)
+  void theWaitSaysWhatItAwaitsAfterASalvageLeavesTooFewZones() throws IOException {
+    form(3);
+    assertThat(evbuf("cluster wait", 0)).isEqualTo(Exit.OK);
+    nodes.remove(1).close();
+    nodes.remove(2).close();
+    await()
+        .atMost(PATIENCE)
+        .until(() -> evbuf("cluster salvage --yes --timeout 20s", 0) == Exit.OK);
+
+    String printed = Printed.by("cluster wait --wait 10s --connect " + address(0), "");
+
+    // One line says why it gave up. The node's log is among the others.
+    assertThat(printed.lines())
+        .filteredOn(line -> line.startsWith("evbuf: "))
+        .hasSizeGreaterThan(1);
   }
 
   @Test

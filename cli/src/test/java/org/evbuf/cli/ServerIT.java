@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers of two nodes on two drives. As they share this host, they go by their zones' names. */
 class ServerIT {
@@ -136,8 +138,8 @@ class ServerIT {
     try {
       assertThat(killed.process().children()).containsExactly(orphan);
       killed.process().destroyForcibly().waitFor();
-      Files.delete(second.resolve("data"));
-      Files.createDirectory(second.resolve("data"));
+      Files.delete(second.resolve("lock"));
+      Files.createDirectory(second.resolve("lock"));
 
       Shell.Job server = startSharing(0);
 
@@ -166,6 +168,51 @@ class ServerIT {
     assertThat(folder.resolve("a0/node0/data")).hasSize(128 << 20);
     shared.destroy();
     awaitLog(server, "(?s)has exited.*Serving \\S+node0");
+  }
+
+  @Test
+  void aDeletedFileOutlastsACrashOfItsProcess() throws Exception {
+    Shell.Job server = awaitNodes(startSharing(0));
+    Path data = folder.resolve("a0/node0/data");
+    Files.delete(data);
+
+    server.process().children().forEach(ProcessHandle::destroyForcibly);
+    awaitLog(server, "has exited|has crashed.*`");
+
+    String log = Files.readString(server.err());
+    assertThat(log).contains("has crashed").doesNotContain("has exited");
+    shell.run("sh", "-c", log.substring(log.indexOf("has crashed")).split("`", 3)[1]).ok();
+    assertThat(data).hasSize(128 << 20);
+    server.process().children().forEach(ProcessHandle::destroy);
+    awaitLog(server, "(?s)has exited.*Serving \\S+node0");
+    assertThat(Files.readString(server.err()).substring(log.length())).doesNotContain("Preparing");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeletedFileOutlastsARestartOfItsServer(boolean afterACrash) throws Exception {
+    Shell.Job killed = awaitNodes(startSharing(0));
+    Path data = folder.resolve("a0/node0/data");
+    Files.delete(data);
+    if (afterACrash) {
+      killed.process().children().forEach(ProcessHandle::destroyForcibly);
+      awaitLog(killed, "has crashed");
+    }
+    ProcessHandle keeper = killed.process().children().findFirst().orElseThrow();
+    try {
+      killed.process().destroyForcibly().waitFor();
+
+      Shell.Job server = startSharing(0);
+
+      awaitLog(server, "Preparing|`.*`");
+      assertThat(server.err()).content().doesNotContain("Preparing");
+      shell.run("sh", "-c", Files.readString(server.err()).split("`", 3)[1]).ok();
+      assertThat(data).hasSize(128 << 20);
+      keeper.destroy();
+      assertThat(awaitNodes(server).err()).content().doesNotContain("Preparing");
+    } finally {
+      keeper.destroyForcibly();
+    }
   }
 
   @Test

@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the package's docs/tutorial.md as it is written, but for its ports. */
+/** Runs the package's tutorials as they are written, but for their ports and folders. */
 class TutorialIT {
   private static final int EVENTS = 6000;
   private static final int SUBDETECTORS = 40;
@@ -49,12 +49,35 @@ class TutorialIT {
 
   @Test
   @Timeout(value = PATIENCE_MINUTES + 2, unit = TimeUnit.MINUTES)
-  void aReadoutsEventsReachManifestsThatMatchTheFiles() throws Exception {
+  void oneFilterKeepsOneReadoutsEventsBesideADeadNode() throws Exception {
     String page = Files.readString(Shell.installation().resolve("docs/tutorial.md"));
+    String script =
+        String.join("", matches("```sh\n(.*?)```", page))
+            .replace("/tmp/evbuf-tutorial", folder.resolve("fill").toString());
+
+    String printed = run(script, "python3 -c 'import sys; assert sys.version_info >= (3, 10)'");
+
+    assertThat(printed).contains(matches("```text\n(.*?)```", page)).contains("stopped 2 nodes");
+    Set<Long> kept = new HashSet<>();
+    for (Path path : archived(".h5")) {
+      try (HdfFile file = new HdfFile(path)) {
+        LongStream.of(numbers(file, "event")).forEach(kept::add);
+      }
+    }
+    assertThat(kept).isEqualTo(events(event -> event < 1000 && event % 100 == 42));
+  }
+
+  @Test
+  @Timeout(value = PATIENCE_MINUTES + 2, unit = TimeUnit.MINUTES)
+  void aReadoutsEventsReachManifestsThatMatchTheFiles() throws Exception {
+    String page = Files.readString(Shell.installation().resolve("docs/tutorial-farm.md"));
     List<String> steps = new ArrayList<>(matches("```sh\n(.*?)```", page));
     steps.add(steps.size() - 1, SAVE_ACCOUNTS);
 
-    String printed = run(String.join("", steps));
+    String printed =
+        run(
+            String.join("", steps),
+            "hash cmake c++ && pkg-config openssl && python3 -c 'import h5py'");
 
     assertThat(printed)
         .contains(matches("```text\n(.*?)```", page))
@@ -67,7 +90,7 @@ class TutorialIT {
     assertManifests();
   }
 
-  private String run(String script) throws Exception {
+  private String run(String script, String probe) throws Exception {
     for (String part : List.of("bin", "clients")) {
       Files.createSymbolicLink(folder.resolve(part), Shell.installation().resolve(part));
     }
@@ -80,10 +103,9 @@ class TutorialIT {
       // The system's Python is the one that has the system's h5py.
       shell.environment.put("PATH", "/usr/bin:" + System.getenv("PATH"));
       shell.environment.put("PYTHONDONTWRITEBYTECODE", "1");
-      String probe = "hash cmake c++ && pkg-config openssl && python3 -c 'import h5py'";
       assumeTrue(
           "true".equals(System.getenv("CI")) || shell.run("bash", "-c", probe).code() == 0,
-          "this test needs CMake, a C++ compiler, pkg-config, OpenSSL and h5py");
+          "this tutorial needs programs that pass: " + probe);
       Shell.Job job = shell.start(List.of("bash", "-c", STRICTLY + onFreePorts), new byte[0]);
       try {
         assertThat(job.process().waitFor(PATIENCE_MINUTES, TimeUnit.MINUTES))

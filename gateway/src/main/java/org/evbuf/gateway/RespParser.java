@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 /**
  * Parses arrays of bulk strings, the only form that a command has, from bytes that come in any
  * pieces. It keeps none of them. Netty's decoder makes three objects for each word, which cost more
- * than a small fragment's bytes do (journal/gateway-cost.md).
+ * than a small fragment's bytes do (journal/decisions/gateway-cost.md).
  */
 final class RespParser {
   interface Listener {

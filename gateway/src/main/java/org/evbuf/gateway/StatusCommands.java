@@ -70,7 +70,8 @@ final class StatusCommands {
     fields.put("streams", settings.partialStreams());
     fields.put("stages", settings.stages().names());
     fields.put("held", settings.stages().heldNames());
-    fields.put("endings", settings.endings());
+    fields.put("endings", record.openEndings());
+    record.lastEvent().ifPresent(event -> fields.put("last-event", Long.toUnsignedString(event)));
     fields.put("event-spacing", settings.eventSpacing());
     fields.put("range-width", settings.rangeWidth());
     fields.put("block-size", settings.blocks().size());

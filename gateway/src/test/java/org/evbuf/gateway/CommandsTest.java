@@ -266,7 +266,9 @@ class CommandsTest {
 
   @Test
   void theManualGivesEveryCommandAsHelpDoes() throws IOException {
-    String manual = Files.readString(Path.of("../docs/gateway.md")).replace("\\|", "|");
+    String manual =
+        (Files.readString(Path.of("../docs/gateway.md")) + Files.readString(Path.of("README.md")))
+            .replace("\\|", "|");
     for (Object usage : (List<?>) wire.call("EV.HELP")) {
       assertThat(manual).contains("`" + usage.toString().substring(1) + "`");
     }

@@ -131,6 +131,32 @@ class LibrariesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"source", "source.py"})
+  void aSourceOutlastsItsGateway(String example) throws Exception {
+    try (Site site = new Site(LocalCluster.start(folder, 3))) {
+      site.operator.admin().openRun(1, RunSettings.of(SUBDETECTORS)).join();
+      Gateway first = site.gateway(Role.WORKER);
+      Map<String, String> environment = new HashMap<>(INSTALLED);
+      environment.put("EVBUF_GATEWAY", "127.0.0.1:" + first.address().getPort());
+      try (Program source = new Program(environment, command(example, 1))) {
+        Map<String, String> readouts = environment(site, Role.READOUT);
+        Program.run(readouts, example("readout"), 1, SUBDETECTORS, 100);
+        while (ledger(site).deleted() < 99 && source.isRunning()) {
+          Thread.sleep(10);
+        }
+        first.close();
+        Thread.sleep(2_000); // An idle source asks twice a second whether its run has ended.
+        assertThat(source.isRunning()).isTrue();
+
+        site.gateway(site.options(Role.WORKER).withAddress(first.address()));
+        site.operator.admin().closeRun(1).join();
+        assertThat(source.finish("")).contains("finished 100 events");
+      }
+      assertEveryHundredthIsKept(site, 100, 0);
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"'', false", "'', true", ".py, false", ".py, true"})
   void aReadoutAndAFilterWorkOverAUnixSocketThroughARestart(String language, boolean secured)
       throws Exception {

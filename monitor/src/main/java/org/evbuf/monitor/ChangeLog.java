@@ -89,7 +89,13 @@ public final class ChangeLog {
                     each.key().equals(Finding.DOWN) ? each.adding(", or unable to report") : each)
             .toList();
     return new Summary(
-        summary.state(), summary.sentence(), summary.losing(), findings, summary.facts());
+        summary.state(),
+        summary.headline(),
+        summary.sentence(),
+        summary.losing(),
+        findings,
+        summary.notes(),
+        summary.facts());
   }
 
   private void ownership(NodeReport report) {

@@ -15,9 +15,12 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Fitness;
@@ -95,7 +98,7 @@ final class ClusterFindings {
                   "histories",
                   groups.size(),
                   text,
-                  "Choose one history, as \"Two histories\" in docs/operations.md says.")
+                  "Choose one history, as \"Two histories\" in docs/recovery.md says.")
               .about(nodes));
     }
   }
@@ -110,7 +113,10 @@ final class ClusterFindings {
           acute(
                   "majority",
                   lost.size(),
-                  named("group", lost) + verb(lost.size(), " lacks", " lack") + " a majority",
+                  named("group", lost)
+                      + verb(lost.size(), " lacks", " lack")
+                      + " a majority"
+                      + unseenPuts(),
                   (lost.stream().anyMatch(this::lostMostDisks) ? SALVAGE : BRING_BACK)
                       + (mayGoOnWithoutStopped() ? NEW_RUN : ""))
               .about(lost));
@@ -161,7 +167,7 @@ final class ClusterFindings {
                   "restart",
                   waiting.size(),
                   wait + " for " + servers.describe(absent) + " after a reboot or a restore",
-                  "Start what is awaited on its own data, which may be the only copy. If that is gone for good, run "
+                  "Start what is awaited on its own data, which may be the only copy. If that is gone for good: "
                       + declareLost(absent))
               .about(absent));
     } else if (!waiting.isEmpty() && running.isEmpty()) {
@@ -180,7 +186,7 @@ final class ClusterFindings {
                   named("node", running)
                       + verb(running.size(), " holds", " hold")
                       + " groups up after a reboot or a restore, and can't be heard or elected",
-                  "Mend the disk or the links there. Failing that, stop what holds them up and run "
+                  "Mend the disk or the links there. Failing that, stop what holds them up, and give it up: "
                       + declareLost(running))
               .about(running));
     }
@@ -189,7 +195,7 @@ final class ClusterFindings {
   private String declareLost(List<String> nodes) {
     return servers.shorten(nodes).stream()
         .map(Words::plain)
-        .collect(joining(" ", "evbuf node declare-lost ", "."));
+        .collect(joining(" ", "evbuf node declare-lost ", ""));
   }
 
   /** Whether it would lack a majority even with all its nodes up. */
@@ -241,10 +247,17 @@ final class ClusterFindings {
               .about(addresses(full)));
     } else if (refused > 0) {
       String text = number(refused) + " fragments/s are refused ";
-      boolean shed = 2 * traffic.latest(Count.SHED_FRAGMENTS) > refused;
+      // Nodes of 0.17.0 don't count as shed what they refuse before it is sent.
+      boolean shed =
+          2 * facts.perSecond().shedFragments() > refused
+              || causeLately(facts, traffic) == BusySignal.Cause.OVERLOADED;
       found.add(
           shed
-              ? acute("shedding", (long) refused, text + "in an overload", LOWER_LOAD)
+              ? acute(
+                  "shedding",
+                  (long) refused,
+                  text + "in an overload, which sheds whole events",
+                  LOWER_LOAD)
               : lackOfSpace(text));
     }
   }
@@ -280,7 +293,7 @@ final class ClusterFindings {
               + RoomFindings.firstQuiet(facts.runs()),
           RoomFindings.LOOK_FOR_A_STALL + room.makeRoom());
     } else if (cause == BusySignal.Cause.OVERLOADED) {
-      addBusy(cause, 1, "puts take too long", LOWER_LOAD);
+      addBusy(cause, 1, "puts take too long" + heldInReadouts(), LOWER_LOAD);
     } else if (cause == BusySignal.Cause.STOPPED && map.runsLackingJudges().isEmpty()) {
       addBusy(
           cause,
@@ -296,20 +309,31 @@ final class ClusterFindings {
     }
   }
 
+  private String heldInReadouts() {
+    Long bytes = facts.heldInReadoutsBytes();
+    return bytes == null || bytes == 0
+        ? ""
+        : " (the readouts hold " + Words.bytes(bytes.doubleValue()) + ")";
+  }
+
+  private Stream<RunRecord> openRunsWithStoppedGroups() {
+    Set<Integer> stopped = new HashSet<>(facts.groups().withoutMajority());
+    stopped.addAll(facts.groups().waiting());
+    return map.runTable().unclosed().stream()
+        .filter(run -> run.state() == RunRecord.State.OPEN)
+        .filter(run -> Arrays.stream(map.groupListOf(run)).anyMatch(stopped::contains));
+  }
+
+  /** Stand-ins take only new ranges, and a put that its writer will resend is reported nowhere. */
+  private String unseenPuts() {
+    return openRunsWithStoppedGroups().anyMatch(run -> run.judges().exist())
+        ? ", so puts for events there fail, or wait in the readouts where no node can count them"
+        : "";
+  }
+
   /** The signal stays up while any open run has too many stopped groups. */
   private String goOnWithoutStopped() {
-    List<Long> runs =
-        map.runTable().unclosed().stream()
-            .filter(run -> run.state() == RunRecord.State.OPEN)
-            .filter(
-                run ->
-                    Arrays.stream(map.groupListOf(run))
-                        .anyMatch(
-                            group ->
-                                facts.groups().withoutMajority().contains(group)
-                                    || facts.groups().waiting().contains(group)))
-            .map(RunRecord::run)
-            .toList();
+    List<Long> runs = openRunsWithStoppedGroups().map(RunRecord::run).toList();
     return runs.isEmpty()
         ? "The signal falls once the groups take puts again."
         : "To take data without those groups, open a new run and close "
@@ -353,9 +377,7 @@ final class ClusterFindings {
                   "out " + zone,
                   ms,
                   "zone " + name + " is out until " + until,
-                  "Stop no other node. When its nodes are up again, run evbuf zone back "
-                      + name
-                      + "."));
+                  "Stop no other node. When its nodes are up again: evbuf zone back " + name));
         });
   }
 
@@ -370,7 +392,8 @@ final class ClusterFindings {
                   // The order is refused unless every group can hear of it.
                   facts.controller().isEmpty() || !facts.groups().withoutMajority().isEmpty()
                       ? "Restart what is down."
-                      : "Restart what is down, or give it up with evbuf node declare-lost.")
+                      : "Restart what is down. Only if it is gone for good: "
+                          + declareLost(addresses(down)))
               .about(addresses(down)));
     }
     List<Summary.Node> incompatible = nodes(Condition.INCOMPATIBLE);
@@ -449,7 +472,7 @@ final class ClusterFindings {
                   "slow",
                   0,
                   nodesAre(slow) + " slow (puts take " + duration(waits.slowestPutMs()) + ")",
-                  "Run evbuf slow to see where the puts wait.")
+                  "To see where the puts wait: evbuf slow")
               .about(addresses(slow)));
     }
   }
@@ -537,8 +560,7 @@ final class ClusterFindings {
   static String repairLeft(Summary.Facts facts) {
     double bytes = (double) facts.groups().repairPendingBytes();
     double rate = facts.perSecond().repairedBytes();
-    String time =
-        rate > 0 ? ", about " + duration(Math.max(2, Math.round(bytes / rate)) * 1000) : "";
+    String time = rate > 0 ? ", " + Words.about(Math.round(bytes / rate)) : "";
     return Words.bytes(bytes) + " to go" + time;
   }
 }

@@ -20,9 +20,7 @@ final class Countdown {
     boolean busy = facts.busy().cause() == BusySignal.Cause.FULL;
     long seconds = busy ? facts.fill().secondsUntilFull() : facts.fill().secondsUntilBusy();
     return seconds > 0 && (events >= most || 2 * events > ledger.held())
-        ? (busy ? ", full" : ", the trigger stops")
-            + " in about "
-            + Words.duration(Math.max(2, seconds) * 1000)
+        ? (busy ? ", full" : ", the trigger stops") + " in " + Words.about(seconds)
         : "";
   }
 

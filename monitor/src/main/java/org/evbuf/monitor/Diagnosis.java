@@ -21,13 +21,13 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.RecentCounts.Count;
 import org.evbuf.protocol.RunRecord;
 
-/** Says in one sentence whether data is flowing and, if not, why. It reads no clock or socket. */
+/** Says whether data is flowing, and lists what is found. It reads no clock or socket. */
 final class Diagnosis {
-  static final int CLAUSES_IN_SENTENCE = 3;
+  private static final int CLAUSES_IN_SENTENCE = 3;
   private static final String NOT_FLOWING = "Data is not flowing";
   static final Summary FIRST_SAMPLE_PENDING =
-      new Summary(
-          State.UNKNOWN, "Waiting for the first sample.", false, List.of(), Summary.Facts.NONE);
+      summary(
+          State.UNKNOWN, "Waiting for the first sample", "", false, List.of(), Summary.Facts.NONE);
 
   private Diagnosis() {}
 
@@ -51,28 +51,52 @@ final class Diagnosis {
           facts);
     }
     FailedPuts failed = new FailedPuts(sample, facts);
-    List<Finding> findings = Findings.of(facts, sample, traffic, failed, hoarders);
-    if (findings.isEmpty()) {
-      return healthy(facts);
+    List<Finding> found = Findings.of(facts, sample, traffic, failed, hoarders);
+    if (found.stream().allMatch(Diagnosis::isNote)) {
+      return isMoving(facts.perSecond())
+          ? summary(State.FLOWING, flow(facts), "; ", false, found, facts)
+          : summary(State.IDLE, idle(facts), "; ", false, found, facts);
     }
-    String causes =
-        String.join("; ", findings.stream().limit(CLAUSES_IN_SENTENCE).map(Finding::text).toList());
     List<String> losses = losses(facts, map, traffic, failed);
-    if (isStopped(facts, traffic, failed)) {
+    if (isStopped(facts, failed)) {
       // The worst loss says enough.
       String lead = NOT_FLOWING + (losses.isEmpty() ? "" : ", and " + losses.get(0));
-      return new Summary(State.STOPPED, lead + ": " + causes + ".", true, findings, facts);
+      return summary(State.STOPPED, lead, ": ", true, found, facts);
     }
     if (losses.isEmpty() && facts.runs().stream().anyMatch(run -> !run.lacking().isEmpty())) {
       losses = List.of("events are incomplete");
     }
     if (!losses.isEmpty()) {
       String lead = Words.capitalised(String.join(", and ", losses));
-      return new Summary(State.DEGRADED, lead + ": " + causes + ".", true, findings, facts);
+      return summary(State.DEGRADED, lead, ": ", true, found, facts);
     }
-    String lead =
-        isMoving(facts.perSecond()) ? flow(facts) + ", but " : "Nothing is arriving, and ";
-    return new Summary(State.DEGRADED, lead + causes + ".", false, findings, facts);
+    return isMoving(facts.perSecond())
+        ? summary(State.DEGRADED, flow(facts), ", but ", false, found, facts)
+        : summary(State.DEGRADED, "Nothing is arriving", ", and ", false, found, facts);
+  }
+
+  private static boolean isNote(Finding finding) {
+    return finding.severity() == Finding.Severity.NOTE;
+  }
+
+  /** {@code link} joins the headline to the first findings, or to the notes if there are none. */
+  private static Summary summary(
+      State state,
+      String lead,
+      String link,
+      boolean losing,
+      List<Finding> found,
+      Summary.Facts facts) {
+    List<Finding> findings = found.stream().filter(each -> !isNote(each)).toList();
+    List<Finding> notes = found.stream().filter(Diagnosis::isNote).toList();
+    String causes =
+        (findings.isEmpty() ? notes : findings)
+            .stream()
+                .limit(CLAUSES_IN_SENTENCE)
+                .map(Finding::text)
+                .collect(Collectors.joining("; "));
+    String sentence = lead + (causes.isEmpty() ? "" : link + causes) + ".";
+    return new Summary(state, lead + ".", sentence, losing, findings, notes, facts);
   }
 
   /** Refusals and dead time, the greater loss first. */
@@ -154,16 +178,18 @@ final class Diagnosis {
   private static Summary unknown(String cause, String advice) {
     Finding finding = Finding.acute(Finding.UNREACHABLE, 0, "the " + cause, advice);
     return new Summary(
-        State.UNKNOWN, "The " + cause + ".", false, List.of(finding), Summary.Facts.NONE);
+        State.UNKNOWN,
+        "The state is not known.",
+        "The " + cause + ".",
+        false,
+        List.of(finding),
+        List.of(),
+        Summary.Facts.NONE);
   }
 
   private static Summary stopped(String cause, String advice, Summary.Facts facts) {
-    return new Summary(
-        State.STOPPED,
-        NOT_FLOWING + ": " + cause + ".",
-        false,
-        List.of(Finding.standing("forming", facts.nodes().size(), cause, advice)),
-        facts);
+    Finding finding = Finding.standing("forming", facts.nodes().size(), cause, advice);
+    return summary(State.STOPPED, NOT_FLOWING, ": ", false, List.of(finding), facts);
   }
 
   private static String forming(ClusterMap.Shape shape, List<Summary.Node> nodes) {
@@ -177,22 +203,7 @@ final class Diagnosis {
         "the cluster is still forming (%s of %s nodes have joined)", nodes.size(), shape.nodes());
   }
 
-  private static Summary healthy(Summary.Facts facts) {
-    String holds =
-        facts.runs().stream()
-            .flatMap(run -> StageFindings.holdOf(facts, run).stream())
-            .limit(CLAUSES_IN_SENTENCE)
-            .map(hold -> "; " + hold)
-            .collect(Collectors.joining());
-    if (isMoving(facts.perSecond())) {
-      String backlog =
-          facts.waits().oldestReadyMs() >= EventFindings.BACKLOG_AFTER_MS
-                  && EventFindings.isCatchingUp(facts.perSecond())
-              ? "; the farm is catching up on " + count(facts.ledger().ready(), "event")
-              : "";
-      return new Summary(
-          State.FLOWING, flow(facts) + backlog + holds + ".", false, List.of(), facts);
-    }
+  private static String idle(Summary.Facts facts) {
     List<Long> open =
         facts.runs().stream()
             .filter(run -> run.state() == RunRecord.State.OPEN)
@@ -205,8 +216,7 @@ final class Diagnosis {
             : "no readout is sending to "
                 + Words.named("run", open)
                 + (filling > 0 ? " (" + count(filling, "event") + " left half built)" : "");
-    return new Summary(
-        State.IDLE, "The buffer is idle: " + why + holds + ".", false, List.of(), facts);
+    return "The buffer is idle: " + why;
   }
 
   private static boolean isMoving(Rates rates) {
@@ -214,7 +224,7 @@ final class Diagnosis {
   }
 
   /** Nothing gets through to the farm, though something is trying to, or nothing could. */
-  private static boolean isStopped(Summary.Facts facts, Traffic traffic, FailedPuts failed) {
+  private static boolean isStopped(Summary.Facts facts, FailedPuts failed) {
     Rates rates = facts.perSecond();
     Ledger ledger = facts.ledger();
     boolean allLost = facts.groups().stoppedShare() == 1;
@@ -223,7 +233,7 @@ final class Diagnosis {
             || (failed.any() && rates.fragments() == 0)
             || facts.busy().cause() != BusySignal.Cause.NONE
             || facts.nodes().stream().anyMatch(node -> node.condition() == Condition.FULL)
-            || EventFindings.hasBacklog(facts, traffic)
+            || facts.stages().stream().anyMatch(Stage::isStalled)
             || (ledger.filling() > 0
                 && facts.runs().stream().anyMatch(run -> !run.lacking().isEmpty()));
     return allLost || (blocked && rates.filtered() == 0);

@@ -6,41 +6,29 @@ import static org.evbuf.monitor.Finding.standing;
 import static org.evbuf.monitor.Words.count;
 import static org.evbuf.monitor.Words.duration;
 import static org.evbuf.monitor.Words.named;
-import static org.evbuf.monitor.Words.number;
 import static org.evbuf.monitor.Words.verb;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.evbuf.protocol.ClientName;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RangeWidth;
-import org.evbuf.protocol.RecentCounts.Count;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 
-/** What holds events up: readouts and filters. Each method adds what it finds. */
+/** What holds events up: readouts and single workers. Each method adds what it finds. */
 final class EventFindings {
-  /** Events that are ready for this long are a backlog, and no longer just in passing. */
-  static final long BACKLOG_AFTER_MS = 2_000;
-
   /** A subdetector that is missing this many times less often than the worst is not named. */
   private static final int NOISE_RATIO = 50;
-
-  /** A farm must beat its input by this much to be catching up, and not just by chance. */
-  private static final double CATCHING_UP = 1.05;
-
-  /** Rates are two seconds old, so only by now do they show why a backlog began. */
-  private static final long SLOW_AFTER_MS = BACKLOG_AFTER_MS + 2_000;
 
   private static final int MOST_SILENT = 8;
 
   private final Summary.Facts facts;
-  private final Traffic traffic;
   private final List<Finding> found;
 
-  EventFindings(Summary.Facts facts, Traffic traffic, List<Finding> found) {
+  EventFindings(Summary.Facts facts, List<Finding> found) {
     this.facts = facts;
-    this.traffic = traffic;
     this.found = found;
   }
 
@@ -78,13 +66,10 @@ final class EventFindings {
       String detail =
           stuck > 0
               ? count(stuck, "event") + " stuck" + Countdown.of(facts, facts.ledger().filling())
-              : "missing from "
-                  + verb(silent.size(), "", "up to ")
-                  + count(run.lacking().get(0).events(), "recent event");
-
+              : "";
       String text =
           String.format(
-              "%s of run %s %s silent (%s)",
+              "%s of run %s %s silent%s",
               run.named(silent),
               run.run(),
               verb(silent.size(), "is", "are"),
@@ -97,8 +82,11 @@ final class EventFindings {
   }
 
   private static String withCulprit(Summary.Run run, List<Integer> subdetectors, String detail) {
-    String culprit = ReadoutFindings.culprit(run, subdetectors);
-    return culprit.isEmpty() ? detail : culprit + "; " + detail;
+    String both =
+        Stream.of(ReadoutFindings.culprit(run, subdetectors), detail)
+            .filter(part -> !part.isEmpty())
+            .collect(joining("; "));
+    return both.isEmpty() ? "" : " (" + both + ")";
   }
 
   private static boolean silenceExplainsStuck(Summary.Run run) {
@@ -112,7 +100,7 @@ final class EventFindings {
     if (stuck.events() > 0 && !silenceExplainsStuck(run)) {
       String text =
           String.format(
-              "%s of run %s %s stuck%s (%s)",
+              "%s of run %s %s stuck%s%s",
               count(stuck.events(), "event"),
               run.run(),
               verb(stuck.events(), "is", "are"),
@@ -125,9 +113,8 @@ final class EventFindings {
                   "stuck " + run.run(),
                   stuck.events(),
                   text,
-                  "Resend the stuck events' fragments, or use evbuf mark-incomplete. evbuf run oldest "
-                      + run.run()
-                      + " lists them.")
+                  "Resend the stuck events' fragments, or use evbuf mark-incomplete. To list them: evbuf run oldest "
+                      + run.run())
               .about(ReadoutFindings.blamed(run, awaited)));
     }
   }
@@ -155,7 +142,8 @@ final class EventFindings {
               "left out " + run.run() + run.leftOut(),
               0,
               "run " + run.run() + " goes on without " + run.named(run.leftOut()),
-              "Once its readout is mended, use evbuf run put-back."));
+              "Once its readout is mended, name the next event: evbuf run put-back %s %s --from EVENT"
+                  .formatted(run.run(), Words.commas(run.leftOut()))));
     }
   }
 
@@ -174,8 +162,12 @@ final class EventFindings {
       found.add(
           standing(
               "timeouts",
-              events,
-              count(events, "event") + " timed out incomplete in the last " + Series.SECONDS + " s",
+              facts.ledger().incomplete(),
+              "%s timed out incomplete in the last %s s (the runs have %s in all)"
+                  .formatted(
+                      count(events, "event"),
+                      Series.SECONDS,
+                      count(Math.max(events, facts.ledger().incomplete()), "incomplete event")),
               advice + "."));
     }
   }
@@ -203,11 +195,12 @@ final class EventFindings {
               events.size() < run.overdue().size() ? ", and others do the same" : "");
       String advice =
           String.format(
-              "Restart the worker, or run evbuf take-back %s %s. evbuf run oldest %s lists every claim.",
-              run.run(), oldest.event(), run.run());
+              "evbuf run oldest %s lists every claim. Restart the worker, or take its event back: evbuf take-back %s %s",
+              run.run(), run.run(), oldest.event());
       found.add(
           standing("overdue " + run.run(), oldest.heldMs(), text, advice)
-              .about(List.of(oldest.worker())));
+              .about(List.of(oldest.worker()))
+              .at(List.of(run.run()), ""));
     }
   }
 
@@ -264,133 +257,5 @@ final class EventFindings {
               text,
               "Archive the quarantined events, and find out what the filter fails on."));
     }
-  }
-
-  /** Of the events that {@code stages} hasn't put down to failing or absent workers. */
-  void farm(StageFindings stages) {
-    Rates rates = facts.perSecond();
-    if (!hasBacklog(facts, traffic) || claimsWereHeldUp()) {
-      return;
-    }
-    boolean explained = facts.runs().stream().anyMatch(stages::explains);
-    long oldestMs = explained ? stages.oldestUnexplainedMs() : facts.waits().oldestReadyMs();
-    if (explained && oldestMs < BACKLOG_AFTER_MS) {
-      return;
-    }
-    long ready =
-        facts.runs().stream().mapToLong(stages::unexplainedEvents).sum()
-            + (rates.filtered() == 0 ? facts.ledger().claimed() : 0);
-    List<Long> withoutWorkers = withoutWorkers(stages);
-    String backlog = count(ready, "event") + " waiting" + Countdown.of(facts, ready);
-    String speedUp = "Add workers, or lower the trigger rate.";
-    if (rates.filtered() == 0) {
-      boolean trying = facts.ledger().claimed() > 0 || facts.recent().failedClaims() > 0;
-      found.add(
-          trying
-              ? acute(
-                  "no farm",
-                  ready,
-                  "no worker finishes events (" + backlog + ")",
-                  "Read the workers' logs: they hang or fail.")
-              : acute(
-                  "no farm",
-                  ready,
-                  "no worker claims events (" + backlog + ")",
-                  "Start the farm, and check which runs it claims."));
-    } else if (oldestMs >= SLOW_AFTER_MS && !withoutWorkers.isEmpty()) {
-      found.add(
-          acute(
-                  "no farm for a run",
-                  ready,
-                  "no worker claims the events of "
-                      + named("run", withoutWorkers)
-                      + " ("
-                      + backlog
-                      + ")",
-                  "Check which runs the farm claims.")
-              .about(withoutWorkers));
-    } else if (explained) {
-      // The rates count the explained events as they come in, so they can't tell the farm's speed.
-      if (oldestMs >= SLOW_AFTER_MS && 1000.0 * ready >= BACKLOG_AFTER_MS * rates.filtered()) {
-        found.add(
-            acute(
-                "slow farm",
-                0,
-                "other workers have a backlog (" + backlog + ")",
-                "Mend what fails or is missing first. If the backlog stays, add workers."));
-      }
-    } else if (!isCatchingUp(rates)
-        && oldestMs >= SLOW_AFTER_MS
-        && 1000.0 * ready >= BACKLOG_AFTER_MS * rates.built()
-        && !traffic.series(Count.DELETED, Count.KEPT).resuming()) {
-      String text =
-          String.format(
-              "the farm %s (it finishes %s of %s events/s; %s)",
-              rates.filtered() < rates.built() ? "is too slow" : "is not catching up",
-              number(rates.filtered()),
-              number(rates.built()),
-              backlog);
-      found.add(acute("slow farm", ready, text, speedUp));
-    } else if (facts.fill().permille() >= ClusterFindings.NEARLY_FULL_PERMILLE
-        && 2 * ready > facts.ledger().held()) {
-      found.add(acute("slow farm", 0, "the farm has a backlog (" + backlog + ")", speedUp));
-    }
-  }
-
-  /**
-   * If no put got through either, until the owners changed just now, then no claim could. Nor can
-   * one commit while a disk stalls.
-   */
-  boolean claimsWereHeldUp() {
-    boolean justBack =
-        10 * traffic.series(Count.ELECTIONS_WON).sum(Survey.LATELY_S) > facts.groups().count()
-            && traffic.series(Count.FRAGMENTS).pausedWithin(Survey.LATELY_S);
-    Summary.Waits waits = facts.waits();
-    boolean diskStalls =
-        waits.slowestSyncMs() >= BACKLOG_AFTER_MS / 2
-            && waits.oldestReadyMs() - waits.slowestSyncMs() < BACKLOG_AFTER_MS;
-    return justBack || diskStalls || traffic.hadOutageWithin(Survey.LATELY_S);
-  }
-
-  /**
-   * A claim ends an event's wait even if it comes to nothing, so the number of events has to tell.
-   */
-  static boolean hasBacklog(Summary.Facts facts, Traffic traffic) {
-    long unfinished = offered(facts) + facts.ledger().claimed();
-    long input =
-        traffic
-            .series(Count.BUILT)
-            .sum(facts.recent().failedClaims() > 0 ? Survey.LATELY_S : Series.SECONDS);
-    return facts.waits().oldestReadyMs() >= BACKLOG_AFTER_MS
-        || (facts.perSecond().filtered() == 0
-            && facts.perSecond().built() > 0
-            && unfinished > input);
-  }
-
-  /** The runs of which no filter takes an event, though the farm keeps up with all others. */
-  private List<Long> withoutWorkers(StageFindings stages) {
-    List<Summary.Run> untouched =
-        facts.runs().stream()
-            .filter(run -> run.unclaimedMs() >= SLOW_AFTER_MS && !stages.explains(run))
-            .toList();
-    long others =
-        facts.runs().stream()
-            .filter(run -> !untouched.contains(run))
-            .mapToLong(stages::unexplainedEvents)
-            .sum();
-    boolean keepingUp =
-        untouched.size() < facts.runs().size()
-            && 1000.0 * others < BACKLOG_AFTER_MS * facts.perSecond().filtered();
-    return keepingUp ? untouched.stream().map(Summary.Run::run).toList() : List.of();
-  }
-
-  /** No farm is to blame for the ready events that it may not take. */
-  private static long offered(Summary.Facts facts) {
-    return facts.ledger().ready()
-        - facts.runs().stream().mapToLong(run -> run.holds().events()).sum();
-  }
-
-  static boolean isCatchingUp(Rates rates) {
-    return rates.filtered() > CATCHING_UP * rates.built();
   }
 }

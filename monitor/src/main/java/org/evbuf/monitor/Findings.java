@@ -2,8 +2,11 @@ package org.evbuf.monitor;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** Everything that is wrong with a cluster: what costs physics first, with its causes. */
+/**
+ * Ranks all that is found in a cluster: what costs physics first, and a cause before its effect.
+ */
 final class Findings {
   private Findings() {}
 
@@ -17,8 +20,8 @@ final class Findings {
     RoomFindings room = new RoomFindings(facts, sample, found);
     ClusterFindings cluster = new ClusterFindings(facts, sample.map(), traffic, room, found);
     SalvageFindings salvage = new SalvageFindings(sample, found);
-    EventFindings events = new EventFindings(facts, traffic, found);
-    StageFindings stages = new StageFindings(facts, found);
+    EventFindings events = new EventFindings(facts, found);
+    StageFindings stages = new StageFindings(facts, traffic, found);
     ReadoutFindings readouts = new ReadoutFindings(facts, room, found);
     // A holdup says what is silent or stuck, and more exactly.
     List<Summary.Run> moving =
@@ -37,20 +40,19 @@ final class Findings {
       cluster.nodesMissing();
     }
     failed.refusedForGood(found);
-    facts.runs().forEach(events::ranges);
-    facts.runs().forEach(room::share);
+    eachRun(facts.runs(), found, events::ranges);
+    eachRun(facts.runs(), found, room::share);
     facts.runs().forEach(stages::holds);
-    facts.runs().forEach(room::claimAfter);
+    eachRun(facts.runs(), found, room::claimAfter);
     room.retryWindows();
     cluster.refusals();
-    facts.runs().forEach(readouts::holdup);
-    moving.forEach(events::silent);
-    facts.runs().forEach(readouts::silentAlone);
-    facts.runs().forEach(run -> events.hoarders(run, hoarders));
-    facts.runs().forEach(stages::failing);
-    facts.runs().forEach(stages::unattended);
-    events.farm(stages);
-    stages.archive(events.claimsWereHeldUp());
+    eachRun(facts.runs(), found, readouts::holdup);
+    eachRun(moving, found, events::silent);
+    eachRun(facts.runs(), found, readouts::silentAlone);
+    eachRun(facts.runs(), found, readouts::lastToStop);
+    eachRun(facts.runs(), found, run -> events.hoarders(run, hoarders));
+    eachRun(facts.runs(), found, stages::types);
+    stages.stages();
     cluster.busy();
     failed.otherCauses(traffic, found);
     if (!groupsStopped) {
@@ -58,14 +60,14 @@ final class Findings {
     }
     cluster.zonesOut();
     events.timeouts(sample.map());
-    moving.forEach(events::stuck);
+    eachRun(moving, found, events::stuck);
     events.overdue();
     events.quarantine();
     LinkFindings.cuts(sample, found);
     cluster.nodesUnfit();
     cluster.nodesSlow();
-    facts.runs().forEach(readouts::late);
-    facts.runs().forEach(events::leftOut);
+    eachRun(facts.runs(), found, readouts::late);
+    eachRun(facts.runs(), found, events::leftOut);
     cluster.controller();
     salvage.keptDisks();
     salvage.shutOutNodes();
@@ -76,5 +78,15 @@ final class Findings {
     cluster.repair();
     cluster.sharedZones();
     return found;
+  }
+
+  /** What the rule adds is about that run. */
+  private static void eachRun(
+      List<Summary.Run> runs, List<Finding> found, Consumer<Summary.Run> rule) {
+    for (Summary.Run run : runs) {
+      int before = found.size();
+      rule.accept(run);
+      found.subList(before, found.size()).replaceAll(each -> each.at(List.of(run.run()), ""));
+    }
   }
 }

@@ -34,6 +34,12 @@ final class NodeMetrics extends Metrics {
     node.gauge("healthy", "1 if the health check passes.", healthy ? 1 : 0);
     node.gauges(report.gauges());
     node.counters(report.counters());
+    node.gauge(
+        "held_in_readouts_bytes",
+        "Unsaved puts for this node, as their readouts have last said.",
+        (double) report.flow().heldBytes());
+    node.counter(
+        "shed_fragments", "Fragments refused in an overload.", report.flow().shedFragments());
     node.replicas(report, snapshot.map().shape().replicas());
     node.runs(report);
     node.busy(report.costs());

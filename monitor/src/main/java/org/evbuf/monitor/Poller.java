@@ -20,6 +20,7 @@ final class Poller implements AutoCloseable {
   }
 
   private final ScheduledExecutorService thread;
+  private boolean failing;
 
   /** Completes if an error has ended the polls. */
   final CompletableFuture<Void> broken = new CompletableFuture<>();
@@ -33,10 +34,14 @@ final class Poller implements AutoCloseable {
   private void runOnce(Poll poll) {
     try {
       poll.run();
+      failing = false;
     } catch (InterruptedException closing) {
       Thread.currentThread().interrupt();
     } catch (RuntimeException failure) {
-      LOG.warn("A poll failed, and will be repeated", failure);
+      if (!failing) {
+        LOG.warn("A poll failed, and will be repeated without a further word", failure);
+      }
+      failing = true;
     } catch (Error fatal) {
       try {
         LOG.error("The polls have ended", fatal);

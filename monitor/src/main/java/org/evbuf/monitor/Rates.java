@@ -6,6 +6,7 @@ package org.evbuf.monitor;
  * @param events begun
  * @param built that stopped filling, complete or not
  * @param filtered that filters deleted or kept
+ * @param shedFragments those of the refused that were refused in an overload
  * @param storedBytes the growth of live payload from puts, every copy counted; negative while
  *     draining
  * @param repairedBytes fetched by the nodes that are repairing
@@ -18,7 +19,8 @@ public record Rates(
     double fragments,
     double bytes,
     double refusedFragments,
+    double shedFragments,
     double storedBytes,
     double repairedBytes) {
-  static final Rates NONE = new Rates(0, 0, 0, 0, 0, 0, 0, 0, 0);
+  static final Rates NONE = new Rates(0, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 }

@@ -34,6 +34,8 @@ public record Readout(
     LATE,
     /** Some of its fragments were just refused. */
     REFUSED,
+    /** It has sent nothing lately, but no other has gone on without it. */
+    QUIET,
     OK,
     /** It fell silent, and a new name has since taken its subdetectors up, as after a restart. */
     REPLACED

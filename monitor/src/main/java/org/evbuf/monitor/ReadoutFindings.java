@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.evbuf.monitor.Readout.State;
 import org.evbuf.monitor.Summary.Gap;
+import org.evbuf.protocol.BusySignal;
 
 /** Which readouts are late or stop a full buffer. Each method adds what it finds. */
 final class ReadoutFindings {
@@ -153,17 +154,10 @@ final class ReadoutFindings {
         .map(
             first ->
                 "Restart the silent readout, or go on without it: evbuf run leave-out %s %s --from %s"
-                    .formatted(
-                        run.run(),
-                        sure.stream().map(Object::toString).collect(joining(",")),
-                        first))
+                    .formatted(run.run(), Words.commas(sure), first))
         .orElse(
             "Start any readout that evbuf readouts %s lacks. If one stays away, use evbuf run leave-out %s %s, from the event that evbuf run oldest %s lists first."
-                .formatted(
-                    run.run(),
-                    run.run(),
-                    subdetectors.stream().map(Object::toString).collect(joining(",")),
-                    run.run()));
+                .formatted(run.run(), run.run(), Words.commas(subdetectors), run.run()));
   }
 
   /** The subdetectors and their silent readouts, whose names the history must keep. */
@@ -188,6 +182,32 @@ final class ReadoutFindings {
                   culprit + " of run " + run.run(),
                   "Restart the silent readout, unless it was meant to stop.")
               .about(blamed(run, List.of(0))));
+    }
+  }
+
+  /** No readout has gone on without the last to stop, so none of those is silent. */
+  void lastToStop(Summary.Run run) {
+    List<Readout> others =
+        run.readouts().stream()
+            .filter(each -> each.state() != State.SILENT && each.state() != State.REPLACED)
+            .toList();
+    if (run.readouts().stream().anyMatch(each -> each.state() == State.SILENT)
+        && facts.busy().cause() == BusySignal.Cause.NONE
+        && !others.isEmpty()
+        && others.stream().allMatch(each -> each.state() == State.QUIET)) {
+      String text =
+          String.format(
+              "%s of run %s stopped too, %s ago, so none is sending",
+              named("readout", names(others)),
+              run.run(),
+              duration(others.stream().mapToLong(Readout::silentMs).min().orElseThrow()));
+      found.add(
+          standing(
+                  "quiet " + run.run(),
+                  0,
+                  text,
+                  "If the trigger still runs, restart what has stopped.")
+              .about(names(others)));
     }
   }
 
@@ -388,9 +408,7 @@ final class ReadoutFindings {
               verb(late.size(), "is", "are up to"),
               duration(late.get(0).lagMs()));
       String advice =
-          "Check the late readout and its network. evbuf readouts "
-              + run.run()
-              + " lists them all.";
+          "Check the late readout and its network. To list them all: evbuf readouts " + run.run();
       found.add(
           standing("late readout " + run.run(), late.size(), text, advice).about(names(late)));
     }

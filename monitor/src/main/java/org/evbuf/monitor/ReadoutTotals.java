@@ -1,14 +1,16 @@
 package org.evbuf.monitor;
 
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.evbuf.monitor.Readout.State;
@@ -37,10 +39,11 @@ final class ReadoutTotals {
         reports.stream().collect(groupingBy(ReadoutReport::name)).values().stream()
             .map(ReadoutTotals::sum)
             .toList();
-    List<ReadoutReport> silent = all.stream().filter(each -> isLeftBehind(each, all)).toList();
+    NavigableMap<Long, Progress> reached = reachedWithin(all);
+    List<ReadoutReport> silent = all.stream().filter(each -> isLeftBehind(each, reached)).toList();
     Predicate<ReadoutReport> isSilent = Set.copyOf(silent)::contains;
     int usualLagMs = median(all.stream().filter(isSilent.negate()).mapToInt(ReadoutReport::lagMs));
-    Set<String> replaced = replaced(all, silent);
+    Set<String> replaced = Successors.replaced(all, isSilent);
     List<Readout> readouts = new ArrayList<>();
     for (ReadoutReport each : all) {
       State state;
@@ -48,8 +51,10 @@ final class ReadoutTotals {
         state = replaced.contains(each.name()) ? State.REPLACED : State.SILENT;
       } else if (each.recent().refused() > 0) {
         state = State.REFUSED;
+      } else if (each.lagMs() - usualLagMs >= LATE_AFTER_MS) {
+        state = State.LATE;
       } else {
-        state = each.lagMs() - usualLagMs >= LATE_AFTER_MS ? State.LATE : State.OK;
+        state = overdueMs(each) > RECENT_MS ? State.QUIET : State.OK;
       }
       readouts.add(describe(each, state));
     }
@@ -97,21 +102,34 @@ final class ReadoutTotals {
         recent);
   }
 
+  /** By a time of silence, how far those have come that were heard since. */
+  private static NavigableMap<Long, Progress> reachedWithin(List<ReadoutReport> all) {
+    NavigableMap<Long, Progress> reached = new TreeMap<>();
+    all.forEach(each -> reached.merge(each.silentMs(), each.progress(), Progress::plus));
+    reached.replaceAll(
+        (ms, own) ->
+            Optional.ofNullable(reached.lowerEntry(ms))
+                .map(later -> own.plus(later.getValue()))
+                .orElse(own));
+    return reached;
+  }
+
+  private static long overdueMs(ReadoutReport readout) {
+    long usualPauseMs =
+        (readout.knownMs() - readout.silentMs()) / Math.max(1, readout.total().messages() - 1);
+    return readout.silentMs() - SILENT_AFTER_MS - MISSED_TURNS * usualPauseMs;
+  }
+
   /**
    * Whether one that is well ahead of it has been heard much later. One that is late, or resends,
    * is not ahead of those that have sent all there is, nor is one that has sent only events of
    * other trigger types.
    */
-  private static boolean isLeftBehind(ReadoutReport readout, List<ReadoutReport> all) {
-    long usualPauseMs = activeMs(readout) / Math.max(1, readout.total().messages() - 1);
-    long overdueMs = readout.silentMs() - SILENT_AFTER_MS - MISSED_TURNS * usualPauseMs;
-    return overdueMs > 0
-        && isBehind(
-            readout,
-            all.stream()
-                .filter(other -> other.silentMs() < overdueMs)
-                .mapToLong(other -> other.progress().lastSharedWith(readout.progress()))
-                .reduce(readout.progress().settled(), Progress::higher));
+  private static boolean isLeftBehind(ReadoutReport readout, NavigableMap<Long, Progress> reached) {
+    Progress own = readout.progress();
+    Map.Entry<Long, Progress> others = reached.lowerEntry(overdueMs(readout));
+    return others != null
+        && isBehind(readout, Progress.higher(own.settled(), others.getValue().lastSharedWith(own)));
   }
 
   private static boolean isBehind(ReadoutReport readout, long event) {
@@ -123,47 +141,6 @@ final class ReadoutTotals {
     return Long.compareUnsigned(
             Long.divideUnsigned(event - progress.settled(), MISSED_TURNS), usualStep)
         > 0;
-  }
-
-  private static long activeMs(ReadoutReport readout) {
-    return readout.knownMs() - readout.silentMs();
-  }
-
-  /**
-   * A default name changes with its process, and nothing says whom a newcomer follows. So the
-   * readouts that one may follow are replaced only once they all have a newcomer.
-   */
-  private static Set<String> replaced(List<ReadoutReport> all, List<ReadoutReport> silent) {
-    List<Set<String>> followed = all.stream().map(each -> mayFollow(each, silent)).toList();
-    List<Set<String>> ofNewcomers = followed.stream().filter(some -> !some.isEmpty()).toList();
-    Set<String> replaced = new HashSet<>();
-    for (int i = 0; i < all.size(); i++) {
-      Set<String> candidates = followed.get(i);
-      if (activeMs(all.get(i)) >= SILENT_AFTER_MS
-          && !replaced.containsAll(candidates)
-          && ofNewcomers.stream().filter(candidates::containsAll).count() >= candidates.size()) {
-        replaced.addAll(candidates);
-      }
-    }
-    return replaced;
-  }
-
-  /** The readouts of its subdetectors that fell silent before it came: of its own host, if any. */
-  private static Set<String> mayFollow(ReadoutReport newcomer, List<ReadoutReport> silent) {
-    BitSet subdetectors = BitSet.valueOf(newcomer.subdetectors());
-    List<ReadoutReport> earlier =
-        silent.stream()
-            .filter(each -> each.silentMs() > newcomer.knownMs())
-            .filter(each -> BitSet.valueOf(each.subdetectors()).intersects(subdetectors))
-            .toList();
-    List<ReadoutReport> ofItsHost =
-        earlier.stream().filter(each -> hostOf(each).equals(hostOf(newcomer))).toList();
-    return (ofItsHost.isEmpty() ? earlier : ofItsHost)
-        .stream().map(ReadoutReport::name).collect(toSet());
-  }
-
-  private static String hostOf(ReadoutReport readout) {
-    return readout.name().substring(0, readout.name().lastIndexOf(':') + 1);
   }
 
   private static int median(IntStream values) {

@@ -27,7 +27,7 @@ final class RoomFindings {
 
   /** For a signal that is up with room left. No report tells fast growth from a late readout. */
   static final String LOOK_FOR_A_STALL =
-      "Look for a readout or a gateway that has stalled: evbuf readouts RUN says when each readout was last heard. If none has, the events come too fast for the room that is left. ";
+      "Look for a readout or a gateway that has stalled, as evbuf readouts shows when each readout was last heard. If none has, the events come too fast for the room that is left. ";
 
   private static final long QUIET_AFTER_MS = 2_000;
 
@@ -159,10 +159,10 @@ final class RoomFindings {
   }
 
   /** The ready events that wait out the run's claim-after time, and are under no hold. */
-  private static long delayed(Summary.Run run) {
+  static long delayed(Summary.Run run) {
     long held =
         run.backlogs().stream()
-            .filter(backlog -> backlog.held() && !backlog.stage().equals(StageFindings.ARCHIVE))
+            .filter(backlog -> backlog.held() && !backlog.stage().equals(Stage.ARCHIVE))
             .mapToLong(Summary.Backlog::events)
             .sum();
     return run.holds().claimAfterMs() == 0 ? 0 : Math.max(0, run.holds().events() - held);
@@ -218,22 +218,25 @@ final class RoomFindings {
     }
     return "Get the buffer's events filtered or archived, or "
         + addNodes
-        + ". evbuf run show RUN says where they are.";
+        + facts.runs().stream()
+            .max(Comparator.comparingLong(run -> run.ledger().held()))
+            .map(run -> ". To see where they are: evbuf run show " + run.run())
+            .orElse(".");
   }
 
   /** The advice for a run that has taken its share. */
   String freeShare(Summary.Run run, Summary.Share share) {
+    String more =
+        "evbuf run change " + run.run() + " --max-fill " + Math.min(100, 2 * share.percent()) + "%";
     String free = "Filter and archive the run's events.";
     if (run.backlogs().stream().anyMatch(Summary.Backlog::held)) {
-      free = StageFindings.resume(run);
+      return "Give it more room with " + more + ", or end the hold: " + StageFindings.resume(run);
     } else if (isShareFullOfDelayed(run)) {
       free = "Wait for the run's --claim-after.";
     } else if (isShareFullOfDeleted(run)) {
       free = "Wait for the run's --retry-window.";
     }
-    return String.format(
-        "%s Or give it more room: evbuf run change %s --max-fill %s%%.",
-        free, run.run(), Math.min(100, 2 * share.percent()));
+    return free + " Or give it more room: " + more;
   }
 
   /**

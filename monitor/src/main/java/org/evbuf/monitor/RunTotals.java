@@ -159,7 +159,7 @@ final class RunTotals {
         record.settings().types().all().stream()
             .map(type -> typeOf(type, total.filtering().types()))
             .toList(),
-        record.settings().endings().stream().map(Object::toString).toList(),
+        record.openEndings().stream().map(Object::toString).toList(),
         record.description().names(),
         record.description().labels());
   }
@@ -191,7 +191,8 @@ final class RunTotals {
         total.oldestMs(),
         Math.min(total.oldestMs(), total.sinceClaimMs()),
         total.streams(),
-        total.served() ? 0 : total.failing());
+        total.served() ? 0 : total.failing(),
+        total.served());
   }
 
   private static Summary.@Nullable Blocks blocksOf(Blocks blocks) {

@@ -89,9 +89,8 @@ final class SalvageFindings {
                           groupsOf(heirs),
                           verb(heirs.size(), "waits", "wait"),
                           named("node", nodes)),
-                  "Start what is awaited, or mend its links. To give those payloads up, stop it and run evbuf node declare-lost "
-                      + Words.plain(String.join(" ", nodes))
-                      + ".")
+                  "Start what is awaited, or mend its links. To give those payloads up, stop it and declare it lost: evbuf node declare-lost "
+                      + Words.plain(String.join(" ", nodes)))
               .about(nodes));
     }
   }

@@ -27,11 +27,18 @@ final class Series {
   }
 
   double rate() {
-    return rateOver(span());
+    return stopped() ? 0 : meanOver(span());
   }
 
-  double rateOver(int seconds) {
-    return stopped() ? 0 : (double) sum(seconds) / seconds;
+  double meanOver(int seconds) {
+    return (double) sum(seconds) / seconds;
+  }
+
+  /** The oldest second stands in for the one before it. */
+  Series aSecondAgo() {
+    long[] earlier = Arrays.copyOfRange(counts, 1, SECONDS + 1);
+    earlier[SECONDS - 1] = counts[SECONDS - 1];
+    return new Series(earlier);
   }
 
   /**

@@ -25,8 +25,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The read-only web page of a cluster. It also serves the summary, at {@code /status.json}, and the
- * readouts' {@code /metrics}.
+ * The read-only web page of a cluster. It also serves the summary, at {@code /status.json}, and its
+ * own {@code /metrics}.
  */
 public final class StatusPage implements AutoCloseable {
   /** Twice as often as nodes report, so that the page adds little to a report's age. */
@@ -138,12 +138,13 @@ public final class StatusPage implements AutoCloseable {
     paths.put("/", resource("index.html", "text/html"));
     paths.put("/page.css", resource("page.css", "text/css"));
     paths.put("/icon.svg", resource("icon.svg", "image/svg+xml"));
-    for (String script : List.of("page", "chart", "nodes", "readouts", "text", "conditions")) {
+    for (String script :
+        List.of("page", "chart", "nodes", "readouts", "text", "conditions", "findings")) {
       paths.put("/" + script + ".js", resource(script + ".js", "text/javascript"));
     }
     paths.put("/status.json", () -> status);
     paths.put("/view.json", () -> view);
-    server = new HttpServer(address, credentials, paths, () -> new ReadoutMetrics(latest));
+    server = new HttpServer(address, credentials, paths, () -> new PageMetrics(latest));
     poller = new Poller("evbuf-page", POLL_MS, () -> publish(source.next(), source.dateMs()));
   }
 

@@ -1,10 +1,12 @@
 package org.evbuf.monitor;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Ledger;
@@ -17,13 +19,40 @@ import org.jspecify.annotations.Nullable;
  * The state of a cluster, in the shape in which it is given as JSON. Counts come from reports that
  * are up to a second apart; only {@code Admin.ledger} is exact.
  *
- * @param sentence whether data is flowing and, if not, why
+ * @param headline whether data is flowing, and the worst loss
+ * @param sentence the headline with the first few causes, for those who have room for only a line
  * @param losing physics is being lost, unless the readouts resend or catch up: to dead time, to
  *     refusals or to a silent subdetector
- * @param findings everything that is wrong, the worst first; the sentence has the first few
+ * @param findings everything that is wrong, the worst first, and causes before their effects
+ * @param notes what is worth knowing, and is no fault
  */
 public record Summary(
-    State state, String sentence, boolean losing, List<Finding> findings, Facts facts) {
+    State state,
+    String headline,
+    String sentence,
+    boolean losing,
+    List<Finding> findings,
+    @JsonIgnore List<Finding> notes,
+    Facts facts) {
+
+  /**
+   * A line of the status's list.
+   *
+   * @param command one that the advice leads up to, or empty
+   */
+  public record Ranked(
+      Finding.Severity severity,
+      String text,
+      String advice,
+      String command,
+      List<Long> runs,
+      String stage) {}
+
+  /** The findings, and then the notes. */
+  @JsonProperty
+  public List<Ranked> ranked() {
+    return Stream.concat(findings.stream(), notes.stream()).map(Finding::ranked).toList();
+  }
 
   /** What to do about each finding. */
   @JsonProperty
@@ -52,12 +81,14 @@ public record Summary(
   }
 
   /**
-   * What the sentence was drawn from.
+   * What the findings were drawn from.
    *
    * @param cluster its name, or empty if it is not known
    * @param unservedPuts those that clients say found no majority or ended in doubt, in all runs
    * @param putsRefusedForGood those that they say no resend can save, in all runs
    * @param controller the address of the controller's leader, or empty if it is down
+   * @param heldInReadoutsBytes unsaved puts, as readouts have told the nodes; null below level 15,
+   *     and while groups are stopped
    * @param ledger the sum of the runs' ledgers
    * @param recent what became of events in the last 15 seconds
    */
@@ -70,10 +101,12 @@ public record Summary(
       Busy busy,
       long unservedPuts,
       long putsRefusedForGood,
+      @Nullable Long heldInReadoutsBytes,
       Ledger ledger,
       Recent recent,
       LateCopies lateCopies,
       List<Run> runs,
+      List<Stage> stages,
       Groups groups,
       List<Node> nodes,
       Releases releases) {
@@ -87,9 +120,11 @@ public record Summary(
             new Busy(BusySignal.Cause.NONE, 0, 0),
             0,
             0,
+            null,
             Ledger.EMPTY,
             new Recent(0, 0, 0),
             new LateCopies(0, 0),
+            List.of(),
             List.of(),
             new Groups(
                 0, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), 0,
@@ -207,6 +242,7 @@ public record Summary(
    * @param unclaimedMs for how long events have waited with no worker holding or claiming any
    * @param streams those of the oldest event, in the archivers' stage
    * @param failing those on which its workers keep failing, while they finish no others
+   * @param served one of them has finished an event in the last few seconds
    */
   public record Backlog(
       String stage,
@@ -215,7 +251,8 @@ public record Summary(
       long oldestMs,
       long unclaimedMs,
       String streams,
-      long failing) {}
+      long failing,
+      boolean served) {}
 
   /**
    * A run's blocks. The numbers are text, as JavaScript would round them.

@@ -14,9 +14,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -24,7 +26,10 @@ import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.RunRecord;
 
-/** A summary for a terminal: the sentence, then a screenful of figures at any cluster size. */
+/**
+ * A summary for a terminal: the headline and the ranked list, then a screenful of figures at any
+ * cluster size.
+ */
 public final class SummaryText {
   private static final int MOST_ROWS = 8;
   private static final Comparator<Summary.Node> WORST_FIRST =
@@ -40,11 +45,8 @@ public final class SummaryText {
   /** The lines, without a line break after the last. */
   public static String of(Summary summary) {
     SummaryText text = new SummaryText(summary.facts());
-    text.lines.add(summary.sentence());
-    summary.findings().stream()
-        .skip(Diagnosis.CLAUSES_IN_SENTENCE)
-        .forEach(finding -> text.lines.add("Also, " + finding.text() + "."));
-    summary.advice().stream().distinct().forEach(advice -> text.lines.add("- " + advice));
+    text.lines.add(summary.state() + ": " + summary.headline());
+    text.ranked(summary.ranked());
     UnevenZones uneven = summary.facts().fill().unevenZones();
     if (uneven != null) {
       text.lines.add(uneven.text());
@@ -52,11 +54,43 @@ public final class SummaryText {
     if (!summary.facts().nodes().isEmpty()) {
       text.lines.add("");
       text.figures();
+      text.stages();
       summary.facts().runs().forEach(text::run);
       text.lines.add("");
       text.nodes();
     }
     return String.join(System.lineSeparator(), text.lines);
+  }
+
+  /** Advice that several findings share is given with the first. */
+  private void ranked(List<Summary.Ranked> ranked) {
+    Set<String> advised = new HashSet<>();
+    int rank = 0;
+    for (Summary.Ranked each : ranked) {
+      lines.add(
+          String.format(Locale.ROOT, "%2d. %s: %s", ++rank, lower(each.severity()), each.text()));
+      if (!each.advice().isEmpty() && advised.add(each.advice() + each.command())) {
+        lines.add("      " + each.advice());
+        if (!each.command().isEmpty()) {
+          lines.add("        " + each.command());
+        }
+      }
+    }
+  }
+
+  private void stages() {
+    for (Stage stage : facts.groups().allOwned() ? facts.stages() : List.<Stage>of()) {
+      Double in = stage.inPerSecond();
+      Double out = stage.outPerSecond();
+      row(
+          "stage",
+          stage.name() + " of " + Words.named("run", stage.runs()),
+          lower(stage.state()),
+          number((double) stage.waiting()) + " waiting",
+          in == null || out == null
+              ? "rates unknown"
+              : number(in) + " in/s, " + number(out) + " out/s");
+    }
   }
 
   private void row(String label, String... parts) {
@@ -71,6 +105,11 @@ public final class SummaryText {
         number(rates.fragments()) + " fragments/s",
         bytes(rates.bytes()) + "/s",
         number(rates.refusedFragments()) + " fragments/s refused");
+    Long held = facts.heldInReadoutsBytes();
+    row(
+        "readouts",
+        held == null ? "what they hold is not known" : bytes(held.doubleValue()) + " not yet saved",
+        number(rates.shedFragments()) + " fragments/s shed");
     row("out", number(rates.filtered()) + " filtered/s", number(rates.archived()) + " archived/s");
     row(
         "waits",
@@ -81,8 +120,8 @@ public final class SummaryText {
     Summary.Fill fill = facts.fill();
     row(
         "fill",
-        percent(fill.permille()) + " on the fullest node",
-        bytes((double) fill.storedBytes()) + " of " + bytes((double) fill.capacityBytes()));
+        percent(fill.permille()) + " on the fullest node with its index and reserves",
+        bytes((double) fill.storedBytes()) + " of payload on all nodes");
     Summary.Busy busy = facts.busy();
     row(
         "busy",
@@ -213,17 +252,24 @@ public final class SummaryText {
     return nodes.stream().filter(node -> node.condition() != best);
   }
 
-  /** A row for each of the worst few units, with the sum or the worst of its nodes' figures. */
+  /**
+   * A row for each unit, with the sum or the worst of its nodes' figures. Of many, only the worst
+   * few and a healthy one get a row.
+   */
   private void table(
       String noun,
       Function<Summary.Node, String> name,
       String heading,
       Function<List<Summary.Node>, String> detail,
       Collection<List<Summary.Node>> units) {
+    long troubled =
+        units.stream()
+            .filter(unit -> Collections.min(unit, WORST_FIRST).condition() != Condition.OK)
+            .count();
     List<List<Summary.Node>> shown =
         units.stream()
             .sorted(Comparator.comparing(unit -> Collections.min(unit, WORST_FIRST), WORST_FIRST))
-            .limit(MOST_ROWS)
+            .limit(units.size() <= MOST_ROWS ? MOST_ROWS : Math.min(MOST_ROWS, troubled + 1))
             .toList();
     int width =
         shown.stream()

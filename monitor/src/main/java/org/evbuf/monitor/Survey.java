@@ -15,14 +15,17 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts.Count;
 import org.evbuf.protocol.RefusalCounts;
+import org.jspecify.annotations.Nullable;
 
 /** Adds a sample up into the figures of a summary. It passes no judgement on the flow. */
 final class Survey {
   /** Below this, a fill level is too coarse to say how many bytes a permille stands for. */
   private static final int MEASURABLE_PERMILLE = 50;
 
-  /** Growth below this share of the input is the rise and fall of events in passing. */
-  private static final double LEAST_GROWTH = 0.05;
+  /**
+   * Growth or shrinkage below this share of the input is the rise and fall of events in passing.
+   */
+  static final double LEAST_GROWTH = 0.05;
 
   /** Growth over a few seconds says nothing about tomorrow. */
   private static final long HORIZON_S = 86_400;
@@ -44,29 +47,32 @@ final class Survey {
 
   static Summary.Facts of(Sample sample, Traffic traffic, ClusterReadouts readouts) {
     Survey survey = new Survey(sample, traffic);
-    Rates rates = survey.traffic.rates(sample.map().shape().replicas());
+    Rates rates = survey.traffic.rates(survey.copies());
     Summary.Busy busy = survey.busy();
     Summary.Groups groups = GroupSurvey.of(sample.map(), survey.up, sample::heardAt);
     boolean disturbed = groups.stoppedShare() > 0 || survey.holdsFragmentsUp(busy);
     // One shed fragment for each event may be all that a readout has sent.
     boolean turnedAway =
-        traffic.latest(Count.SHED_FRAGMENTS) >= Math.max(1, traffic.latest(Count.BEGUN))
+        rates.shedFragments() >= Math.max(1, traffic.latest(Count.BEGUN))
             || traffic.hadOutageWithin(LATELY_S);
     List<Summary.Run> runs = RunTotals.of(sample.map(), survey.up, readouts, disturbed, turnedAway);
-    return new Summary.Facts(
-        ClusterMap.nameOf(sample.map().clusterId()),
-        sample.map().node(sample.controller()).map(ClusterMap.Node::address).orElse(""),
-        rates,
+    Summary.Waits waits =
         new Summary.Waits(
             (int) survey.worst(NodeReport.Gauges::slowestPutMs),
             (int) survey.worst(NodeReport.Gauges::slowestSyncMs),
             (int) survey.worst(NodeReport.Gauges::slowestReadMs),
             survey.worst(NodeReport.Gauges::oldestReadyMs),
-            survey.worst(NodeReport.Gauges::oldestKeptMs)),
+            survey.worst(NodeReport.Gauges::oldestKeptMs));
+    return new Summary.Facts(
+        ClusterMap.nameOf(sample.map().clusterId()),
+        sample.map().node(sample.controller()).map(ClusterMap.Node::address).orElse(""),
+        rates,
+        waits,
         survey.fill(rates, runs),
         busy,
         survey.failedPuts(FailedPuts::unserved),
         survey.failedPuts(RefusalCounts::closed),
+        survey.heldInReadouts(groups),
         runs.stream().map(Summary.Run::ledger).reduce(Ledger.EMPTY, Ledger::plus),
         new Summary.Recent(
             survey.traffic.total(Count.TIMED_OUT),
@@ -76,9 +82,31 @@ final class Survey {
             survey.total(NodeReport.Gauges::lateCopyBytes),
             survey.worst(NodeReport.Gauges::lateCopyAgeMs)),
         runs,
+        new StageSurvey(sample.map(), runs, traffic, survey.heldClaimsUp(groups, waits)).stages(),
         groups,
         survey.nodes(),
         Releases.of(sample.map(), survey.up));
+  }
+
+  /** Readouts tell only owners what they hold. */
+  private @Nullable Long heldInReadouts(Summary.Groups groups) {
+    return sample.map().level() < NodeReport.FLOW_LEVEL || groups.stoppedShare() > 0
+        ? null
+        : up.stream().mapToLong(node -> node.flow().heldBytes()).sum();
+  }
+
+  /**
+   * If no put got through either, until the owners changed just now, then no claim could. Nor can
+   * one commit while a disk stalls.
+   */
+  private boolean heldClaimsUp(Summary.Groups groups, Summary.Waits waits) {
+    boolean justBack =
+        10 * traffic.series(Count.ELECTIONS_WON).sum(LATELY_S) > groups.count()
+            && traffic.series(Count.FRAGMENTS).pausedWithin(LATELY_S);
+    boolean diskStalls =
+        waits.slowestSyncMs() >= StageSurvey.BACKLOG_AFTER_MS / 2
+            && waits.oldestReadyMs() - waits.slowestSyncMs() < StageSurvey.BACKLOG_AFTER_MS;
+    return justBack || diskStalls || traffic.hadOutageWithin(LATELY_S);
   }
 
   private long failedPuts(ToLongFunction<RefusalCounts> kind) {
@@ -103,6 +131,11 @@ final class Survey {
         || traffic.busyPermille(LATELY_S, Count.OVERLOADED_MS, Count.STOPPED_MS) > 0;
   }
 
+  /** Of each new event, on the nodes that are up. */
+  private int copies() {
+    return Math.min(sample.map().shape().replicas(), up.size());
+  }
+
   private long worst(ToLongFunction<NodeReport.Gauges> gauge) {
     return up.stream().map(NodeReport::gauges).mapToLong(gauge).max().orElse(0);
   }
@@ -117,7 +150,8 @@ final class Survey {
     long storedBytes = total(NodeReport.Gauges::storedBytes);
     int fullest = (int) worst(NodeReport.Gauges::fillPermille);
     double secondsPerPermille = Double.POSITIVE_INFINITY;
-    if (rates.storedBytes() > LEAST_GROWTH * rates.bytes() * sample.map().shape().replicas()) {
+    if (rates.storedBytes() > LEAST_GROWTH * rates.bytes() * copies()
+        && traffic.growthHasSettled()) {
       // The fill level includes the room set aside for what is still to be fetched.
       long usedBytes =
           storedBytes
@@ -125,7 +159,9 @@ final class Survey {
               + total(NodeReport.Gauges::lateCopyBytes);
       double mean = (double) total(NodeReport.Gauges::fillPermille) / up.size();
       double bytesPerPermille =
-          mean < MEASURABLE_PERMILLE ? capacityBytes / 1000.0 : usedBytes / mean;
+          mean < MEASURABLE_PERMILLE
+              ? total(NodeReport.Gauges::usableBytes) / 1000.0
+              : usedBytes / mean;
       secondsPerPermille = bytesPerPermille / rates.storedBytes();
     }
     return new Summary.Fill(

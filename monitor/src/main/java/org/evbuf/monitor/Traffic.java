@@ -6,12 +6,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.RecentCounts.Count;
+import org.evbuf.protocol.RecentCounts.Passage;
+import org.evbuf.protocol.RecentCounts.StageId;
 
 /** The nodes' recent counts, summed over the same seconds: the last that all have reported. */
 final class Traffic {
 
   private final long[][] bySecond = new long[Series.SECONDS][Count.KINDS];
+  private final Map<StageId, long[][]> byStage = new HashMap<>();
   private final Map<Long, Series> bytesByNode = new HashMap<>();
 
   /** Each live node's own counts, by second. */
@@ -39,22 +43,33 @@ final class Traffic {
   }
 
   private long[][] add(NodeReport report, long secondsAhead) {
-    long[][] own = report.recent().decode();
-    long[] bytes = new long[Series.SECONDS];
-    long[][] aligned = new long[Series.SECONDS][Count.KINDS];
-    for (int second = 0; second < Series.SECONDS; second++) {
+    long[][] own = new long[Series.SECONDS][Count.KINDS];
+    addTo(own, report.recent().decode(), secondsAhead);
+    addTo(bySecond, own, 0);
+    bytesByNode.put(report.id(), new Series(column(own, Count.BYTES)));
+    for (RecentCounts.OfStage stage : report.recent().stages()) {
+      addTo(
+          byStage.computeIfAbsent(stage.id(), first -> new long[Series.SECONDS][Passage.KINDS]),
+          stage.decode(),
+          secondsAhead);
+    }
+    return own;
+  }
+
+  private static void addTo(long[][] sums, long[][] counts, long secondsAhead) {
+    for (int second = 0; second < sums.length; second++) {
       long at = second + secondsAhead;
-      if (at >= 0 && at < own.length) {
-        long[] counts = own[(int) at];
-        aligned[second] = counts;
-        bytes[second] = counts[Count.BYTES.ordinal()];
-        for (int kind = 0; kind < Count.KINDS; kind++) {
-          bySecond[second][kind] += counts[kind];
-        }
+      for (int kind = 0; at >= 0 && at < counts.length && kind < sums[second].length; kind++) {
+        sums[second][kind] += counts[(int) at][kind];
       }
     }
-    bytesByNode.put(report.id(), new Series(bytes));
-    return aligned;
+  }
+
+  /** By second, the sum of these kinds. */
+  private static long[] column(long[][] counts, Enum<?>... kinds) {
+    return Arrays.stream(counts)
+        .mapToLong(second -> Arrays.stream(kinds).mapToLong(kind -> second[kind.ordinal()]).sum())
+        .toArray();
   }
 
   /**
@@ -84,11 +99,20 @@ final class Traffic {
   }
 
   Series series(Count... kinds) {
-    long[] sums = new long[Series.SECONDS];
-    for (Count kind : kinds) {
-      Arrays.setAll(sums, second -> sums[second] + bySecond[second][kind.ordinal()]);
-    }
-    return new Series(sums);
+    return new Series(column(bySecond, kinds));
+  }
+
+  Series series(List<StageId> stages, Passage kind) {
+    long[][] sums = new long[Series.SECONDS][Passage.KINDS];
+    stages.forEach(stage -> addTo(sums, byStage.getOrDefault(stage, new long[0][]), 0));
+    return new Series(column(sums, kind));
+  }
+
+  /** A growth that has doubled within a second is still rising, and would give a false forecast. */
+  boolean growthHasSettled() {
+    Series in = series(Count.BEGUN);
+    Series out = series(Count.DELETED, Count.ARCHIVED);
+    return 2 * (in.aSecondAgo().rate() - out.aSecondAgo().rate()) >= in.rate() - out.rate();
   }
 
   /**
@@ -106,15 +130,16 @@ final class Traffic {
   /** A node gets its ranges in bursts, so its rate is averaged over the whole series. */
   double bytesPerSecond(long node) {
     Series bytes = bytesByNode.get(node);
-    return bytes == null ? 0 : (double) bytes.sum(Series.SECONDS) / Series.SECONDS;
+    return bytes == null ? 0 : bytes.meanOver(Series.SECONDS);
   }
 
   /** The rates, if each event is stored so many times. */
   Rates rates(int replicas) {
     Series begun = series(Count.BEGUN);
     int span = begun.span();
-    double events = begun.rate();
-    double bytes = series(Count.BYTES).rateOver(span);
+    // The three figures of the input end together.
+    boolean arriving = series(Count.FRAGMENTS).rate() > 0;
+    double events = arriving ? begun.rate() : 0;
     // By events, not by the nodes' stored bytes, which also grow by repair and by late copies.
     double growth = events - series(Count.DELETED, Count.ARCHIVED).rate();
     double eventBytes = (double) total(Count.BYTES) / Math.max(1, total(Count.BEGUN));
@@ -124,20 +149,21 @@ final class Traffic {
         tenths(series(Count.BUILT).rate()),
         filtered.stoppedDespite(series(Count.BUILT)) ? 0 : tenths(filtered.rate()),
         tenths(series(Count.ARCHIVED).rate()),
-        tenths(series(Count.FRAGMENTS).rateOver(span)),
-        bytes,
+        arriving ? tenths(series(Count.FRAGMENTS).meanOver(span)) : 0,
+        arriving ? series(Count.BYTES).meanOver(span) : 0,
         tenths(latest(Count.REFUSED_FRAGMENTS)),
+        tenths(latest(Count.SHED_FRAGMENTS)),
         growth * eventBytes * replicas,
         latest(Count.REPAIRED_BYTES));
   }
 
   /** The rate over the last few seconds. */
   double latest(Count kind) {
-    return (double) series(kind).sum(Series.SHORTEST_SPAN) / Series.SHORTEST_SPAN;
+    return series(kind).meanOver(Series.SHORTEST_SPAN);
   }
 
   /** Rounded once, here, so that every place that shows it agrees. */
-  private static double tenths(double rate) {
+  static double tenths(double rate) {
     return Math.round(10 * rate) / 10.0;
   }
 }

@@ -2,6 +2,7 @@ package org.evbuf.monitor;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Collectors;
 
 /** Numbers and lists as they read in a sentence, the same in every locale. */
 final class Words {
@@ -38,6 +39,11 @@ final class Words {
     return ms < 7_200_000 ? Math.round(ms / 6e4) + " min" : number(Math.rint(ms / 3.6e6)) + " h";
   }
 
+  /** A forecast: "about 4 min". */
+  static String about(long seconds) {
+    return "about " + duration(Math.max(2, seconds) * 1000);
+  }
+
   static String id(long node) {
     return String.format("%016x", node);
   }
@@ -61,6 +67,11 @@ final class Words {
     int before = cut ? MOST_NAMES : names.size() - 1;
     String last = cut ? number(things.size() - MOST_NAMES) + " more" : names.get(before);
     return noun + "s " + String.join(", ", names.subList(0, before)) + " and " + last;
+  }
+
+  /** "1,2,3", as a command takes them. */
+  static String commas(List<Integer> numbers) {
+    return numbers.stream().map(Object::toString).collect(Collectors.joining(","));
   }
 
   static String lower(Enum<?> constant) {

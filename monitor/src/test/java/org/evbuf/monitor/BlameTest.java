@@ -211,7 +211,6 @@ class BlameTest {
 
   @Test
   void aRunThatTheFarmHasLeftHalfWayIsNamed() {
-    cluster.oldestReadyMs = 60_000;
     after(2);
     ClusterMap map = cluster.map();
     RunRecord left =
@@ -226,7 +225,12 @@ class BlameTest {
             false,
             List.of(),
             SeenEvents.NONE,
-            new NodeReport.Filtering(60_000, 60_000, 5, 0, List.of()),
+            new NodeReport.Filtering(
+                60_000,
+                60_000,
+                5,
+                0,
+                List.of(new NodeReport.Backlog(0, 10, 60_000, 60_000, "", 0, false))),
             List.of(),
             List.of(),
             Optional.empty(),
@@ -253,6 +257,6 @@ class BlameTest {
             map.groupLists(),
             List.of(map.runs().get(0), left));
     assertThat(Diagnosis.of(Sample.of(new ClusterStatus(both, 1, heard), 0)).sentence())
-        .contains("run 8");
+        .contains("no worker claims events of run 8 (50 events waiting)");
   }
 }

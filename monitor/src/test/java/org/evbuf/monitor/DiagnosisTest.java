@@ -80,8 +80,7 @@ class DiagnosisTest {
     expect(
         cluster.diagnose(),
         State.STOPPED,
-        "Data is not flowing: subdetector 17 of run 7 is silent"
-            + " (missing from 3,000 recent events).");
+        "Data is not flowing: subdetector 17 of run 7 is silent.");
   }
 
   @Test
@@ -110,7 +109,7 @@ class DiagnosisTest {
         cluster.diagnose(),
         State.DEGRADED,
         FLOWING
-            + ", but the farm is too slow (it finishes 500 of 1,000 events/s;"
+            + ", but the farm is too slow for run 7 (it finishes 500 of 1,000 events/s;"
             + " 200,000 events waiting, the trigger stops in about 8 min).");
   }
 
@@ -120,7 +119,17 @@ class DiagnosisTest {
     cluster.ready = 1_200;
     cluster.oldestReadyMs = 6_000;
     expect(
-        cluster.diagnose(), State.FLOWING, FLOWING + "; the farm is catching up on 5,000 events.");
+        cluster.diagnose(),
+        State.FLOWING,
+        FLOWING + "; the farm is catching up on run 7 (5,000 events waiting, gone in about 10 s).");
+  }
+
+  @Test
+  void norIsOneThatOnlyKeepsUp() {
+    cluster.ready = 1_200;
+    cluster.oldestReadyMs = 6_000;
+    assertThat(cluster.diagnose().sentence())
+        .contains("the farm is not catching up on run 7 (it finishes 1,000 of 1,000");
   }
 
   @Test
@@ -133,7 +142,7 @@ class DiagnosisTest {
         cluster.diagnose(),
         State.STOPPED,
         "Data is not flowing, and 100% of puts are refused: the buffer is full and refuses new events;"
-            + " no worker claims events (500,000 events waiting).");
+            + " no worker claims events of run 7 (500,000 events waiting).");
 
     cluster.kept = cluster.ready;
     cluster.ready = cluster.oldestReadyMs = 0;
@@ -168,6 +177,7 @@ class DiagnosisTest {
 
   @Test
   void workersThatFailOnAStageAreNamedThoughOthersFinishEvents() {
+    cluster.ready = 100;
     cluster.filteringOfRun = withFailingEvents(2, true);
     assertThat(cluster.diagnose().findings()).isEmpty();
     cluster.filteringOfRun = withFailingEvents(1, false);
@@ -177,7 +187,11 @@ class DiagnosisTest {
 
     assertThat(cluster.diagnose().findings())
         .singleElement()
-        .matches(found -> found.text().equals("the workers of run 7 keep failing on 10 events"))
+        .matches(
+            found ->
+                found
+                    .text()
+                    .equals("the workers of run 7 keep failing on 10 events (500 events waiting)"))
         .matches(found -> found.advice().startsWith("Read the logs"));
   }
 
@@ -346,7 +360,7 @@ class DiagnosisTest {
             false,
             List.of(new NodeReport.Share(1, one)),
             SeenEvents.NONE,
-            NodeReport.Filtering.NONE,
+            heir.runs().get(0).plus(heir.runs().get(0)).filtering(),
             List.of(),
             List.of(),
             Optional.empty(),
@@ -362,6 +376,7 @@ class DiagnosisTest {
       heard.set(0, new Reply.Heard(cluster.report(1), ageMs));
       Sample sample = Sample.of(new ClusterStatus(cluster.map(), 3, heard), 0);
       assertThat(Diagnosis.of(sample).facts().ledger().ready()).isEqualTo(500);
+      assertThat(Diagnosis.of(sample).facts().stages()).map(Stage::waiting).containsExactly(500L);
     }
   }
 
@@ -436,8 +451,7 @@ class DiagnosisTest {
     assertThat(cluster.diagnose().findings())
         .map(Finding::text)
         .startsWith("groups 1 and 2 wait for node buffer2:7400 after a reboot or a restore");
-    assertThat(cluster.diagnose().advice().get(0))
-        .endsWith("evbuf node declare-lost buffer2:7400.");
+    assertThat(cluster.diagnose().advice().get(0)).endsWith("evbuf node declare-lost buffer2:7400");
   }
 
   @Test
@@ -447,7 +461,7 @@ class DiagnosisTest {
     cluster.awaited.add(2L);
     assertThat(cluster.diagnose().sentence()).contains("node buffer2:7400 holds groups up");
     assertThat(cluster.diagnose().advice())
-        .anyMatch(advice -> advice.endsWith("and run evbuf node declare-lost buffer2:7400."));
+        .anyMatch(advice -> advice.endsWith(": evbuf node declare-lost buffer2:7400"));
   }
 
   @Test
@@ -469,7 +483,8 @@ class DiagnosisTest {
     cluster.judges =
         new Judges.Table(new int[] {2, 3, 4, 0, 1}, new int[] {3, 4, 0, 1, 2}, new TreeMap<>())
             .pack();
-    assertThat(cluster.diagnose().sentence()).contains("20% of puts");
+    assertThat(cluster.diagnose().sentence()).contains("20% of puts", "or wait in the readouts");
+    assertThat(cluster.diagnose().facts().heldInReadoutsBytes()).isNull();
   }
 
   @Test
@@ -521,7 +536,7 @@ class DiagnosisTest {
     cluster.trust.put(3, NodeReport.Trust.WAITING);
     cluster.awaited.add(2L);
 
-    assertThat(cluster.diagnose().advice().get(0)).endsWith("declare-lost " + Words.id(2) + ".");
+    assertThat(cluster.diagnose().advice().get(0)).endsWith("declare-lost " + Words.id(2));
   }
 
   @Test
@@ -607,8 +622,8 @@ class DiagnosisTest {
     EvbufException failure = new EvbufException(Answer.NO_MAJORITY, "no node answered");
     Summary summary = new Monitor(() -> CompletableFuture.failedFuture(failure), () -> 0).next();
     assertThat(summary.state()).isEqualTo(State.UNKNOWN);
-    assertThat(SummaryText.of(summary))
-        .startsWith("The cluster is down or cut off: no node answers.");
+    assertThat(summary.sentence()).isEqualTo("The cluster is down or cut off: no node answers.");
+    assertThat(SummaryText.of(summary)).startsWith("UNKNOWN").contains("no node answers");
   }
 
   @Test

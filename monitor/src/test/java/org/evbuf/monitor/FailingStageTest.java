@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 /** The events on which one stage's workers fail don't count against the farm's speed. */
 class FailingStageTest {
   private static final String FAILING =
-      "the workers of stage hlt2 of run 7 keep failing on 500 events";
+      "the workers of stage hlt2 of run 7 keep failing on 500 events (50,000 events waiting, the trigger stops in about 22 min)";
 
   private final ModelCluster cluster = new ModelCluster(5);
 
@@ -44,6 +44,18 @@ class FailingStageTest {
   @Test
   void aBacklogThereIsToldWithItsOwnEvents() {
     assertThat(findings(2_000, 10_000))
-        .containsExactly(FAILING, "other workers have a backlog (10,000 events waiting)");
+        .containsExactly(
+            FAILING,
+            "the farm is too slow for stage hlt1 of run 7 (it finishes 700 of 1,000 events/s; 10,000 events waiting)");
+  }
+
+  @Test
+  void withoutRatesByStageNoneIsCalledTooSlow() {
+    cluster.level = NodeReport.FLOW_LEVEL - 1;
+    assertThat(findings(400, 2_500)).containsExactly(FAILING);
+    assertThat(findings(3, 20_000)).containsExactly(FAILING);
+    assertThat(findings(2_000, 10_000))
+        .containsExactly(
+            FAILING, "the farm has a backlog in stage hlt1 of run 7 (10,000 events waiting)");
   }
 }

@@ -90,7 +90,15 @@ class HeadlineTest {
     assertThat(after(1).sentence()).contains("for lack of space").doesNotContain("overload");
     cluster.shedding = 8_000;
     assertThat(after(3).sentence())
-        .isEqualTo("50% of puts are refused: 40,000 fragments/s are refused in an overload.");
+        .isEqualTo(
+            "50% of puts are refused: 40,000 fragments/s are refused in an overload, which sheds whole events.");
+  }
+
+  @Test
+  void anOverloadIsNoLackOfSpaceThoughOlderNodesCountNothingAsShed() {
+    cluster.busy = Cause.OVERLOADED;
+    cluster.refusing = 8_000;
+    assertThat(after(3).sentence()).contains("refused in an overload").doesNotContain("space");
   }
 
   @Test

@@ -128,7 +128,7 @@ class LiveClusterTest {
     assertThat(await("lack a majority").state()).isEqualTo(Summary.State.STOPPED);
 
     cluster.stop(0);
-    await("The cluster is down or cut off");
+    await("the cluster is down or cut off");
   }
 
   @Test
@@ -204,13 +204,13 @@ class LiveClusterTest {
   void namesARunThatTheFarmDoesNotClaim() throws Exception {
     client.admin().openRun(8, RunSettings.of(1)).get();
     client.put(8, 0, 0, new byte[1]).get();
-    await("no worker claims the events of run 8");
+    await("no worker claims events of run 8");
     claimOne(Queue.READY).delete().get();
     while (monitor.next().sentence().contains("run 8")) {
       Thread.sleep(250);
     }
     client.put(8, 1, 0, new byte[1]).get();
-    await("no worker claims the events of run 8");
+    await("no worker claims events of run 8");
   }
 
   @Test
@@ -235,7 +235,7 @@ class LiveClusterTest {
         StatusPage page =
             StatusPage.start(fresh, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN)) {
       browser.driver.get(page.url());
-      browser.await("#sentence", "The nodes that answer are in no cluster yet.");
+      browser.await("#findings", "the nodes that answer are in no cluster yet");
     }
   }
 
@@ -334,7 +334,7 @@ class LiveClusterTest {
                 NodeEndpointTest.OPEN,
                 folder.resolve("history.json"))) {
       browser.driver.get(page.url());
-      browser.await("#sentence", "Data is flowing at");
+      browser.await("header", "Data is flowing at");
       String former = ClusterMap.nameOf(cluster.node(0).map().clusterId());
       cluster.formAnew();
       browser.await("#notice", former);
@@ -349,9 +349,9 @@ class LiveClusterTest {
         StatusPage page =
             StatusPage.start(observer, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN)) {
       browser.driver.get(page.url());
-      browser.await("#sentence", "Data is flowing at");
+      browser.await("header", "Data is flowing at");
       oneReadoutOfSubdetector5Stopped = true;
-      browser.await("#sentence", "subdetector 5 of run 7 is silent");
+      browser.await("header", "subdetector 5 of run 7 is silent");
       assertThat(browser.texts(".lacking")).contains("5");
       assertThat(browser.errors()).isEmpty();
     }

@@ -29,6 +29,8 @@ class LowRateTest {
 
   private LongUnaryOperator finished = ms -> arrived.applyAsLong(ms - 300);
 
+  private int bytesPerEvent = 1;
+
   private static long share(int node, long events) {
     long round = (long) NODES * RANGE;
     return events / round * RANGE
@@ -52,11 +54,20 @@ class LowRateTest {
         for (Count kind : List.of(Count.BEGUN, Count.BUILT, Count.FRAGMENTS, Count.BYTES)) {
           counts[kind.ordinal()] = during(node, arrived, endMs);
         }
+        counts[Count.BYTES.ordinal()] *= bytesPerEvent;
         counts[Count.DELETED.ordinal()] = during(node, finished, endMs);
         seconds.add(counts);
       }
       NodeReport model = cluster.report(node);
-      RecentCounts recent = RecentCounts.of((int) (reportMs % 1000), seconds);
+      List<long[]> passages =
+          seconds.stream()
+              .map(each -> new long[] {each[Count.BUILT.ordinal()], each[Count.DELETED.ordinal()]})
+              .toList();
+      RecentCounts recent =
+          RecentCounts.of(
+              (int) (reportMs % 1000),
+              seconds,
+              List.of(RecentCounts.OfStage.of(new RecentCounts.StageId(7, 0), passages)));
       heard.add(
           new Reply.Heard(ModelCluster.with(model, model.replicas(), model.runs(), recent), ageMs));
     }
@@ -88,6 +99,15 @@ class LowRateTest {
     assertThat(watch())
         .map(Summary::sentence)
         .allMatch(text -> text.startsWith("Data is flowing at 0.2 events/s"));
+  }
+
+  @Test
+  void eventsAndTheirBytesStopTogether() {
+    bytesPerEvent = 1_000;
+    arrived = ms -> Math.min(ms, START_MS) / 200;
+    assertThat(watch())
+        .map(summary -> summary.facts().perSecond())
+        .allMatch(rates -> (rates.events() > 0) == (rates.bytes() > 0));
   }
 
   @Test

@@ -21,6 +21,7 @@ import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Holdup;
 import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.Ledger;
+import org.evbuf.protocol.Lineage;
 import org.evbuf.protocol.LoggedRun;
 import org.evbuf.protocol.Membership;
 import org.evbuf.protocol.NodeRelease;
@@ -28,6 +29,8 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.RecentCounts.Count;
+import org.evbuf.protocol.RecentCounts.OfStage;
+import org.evbuf.protocol.RecentCounts.StageId;
 import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.Reply;
@@ -36,6 +39,7 @@ import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.SeenEvents;
 import org.evbuf.protocol.ShareSignal;
+import org.evbuf.protocol.Stages;
 
 /**
  * The statuses that a cluster would give, a second at a time. Node n (from 1) owns group n, which
@@ -111,8 +115,17 @@ final class ModelCluster {
   /** Every copy of one of its payloads is damaged. */
   int damagedGroup = -1;
 
+  int level = NodeReport.FLOW_LEVEL;
+  long heldInReadoutsBytes;
+
+  /** By stage, the events that enter and leave it each second, unless it is the only one. */
+  final Map<Integer, long[]> passages = new HashMap<>();
+
   boolean archivingFailed;
+
+  /** Unless this is set, it follows from the counts and ages. */
   NodeReport.Filtering filteringOfRun = NodeReport.Filtering.NONE;
+
   long highestEvent = 2_000;
   SeenEvents spacing = SeenEvents.NONE;
   Optional<NodeReport.Stuck> stuck = Optional.empty();
@@ -209,7 +222,40 @@ final class ModelCluster {
       recent.add(seconds.isEmpty() ? thisSecond() : seconds.getLast().clone());
     }
     recent.forEach(second -> second[Count.REPAIRED_BYTES.ordinal()] = repairing ? 50_000_000 : 0);
-    return RecentCounts.of(0, recent);
+    Map<Integer, List<long[]>> stages = new HashMap<>();
+    stages.put(
+        0,
+        recent.stream()
+            .map(
+                second ->
+                    new long[] {second[Count.BUILT.ordinal()], second[Count.DELETED.ordinal()]})
+            .toList());
+    passages.forEach((stage, each) -> stages.put(stage, recent.stream().map(any -> each).toList()));
+    return RecentCounts.of(
+        0,
+        recent,
+        stages.entrySet().stream()
+            .filter(any -> level >= NodeReport.FLOW_LEVEL)
+            .map(each -> OfStage.of(new StageId(7, each.getKey()), each.getValue()))
+            .toList());
+  }
+
+  private NodeReport.Filtering filtering() {
+    if (!filteringOfRun.equals(NodeReport.Filtering.NONE)) {
+      return filteringOfRun;
+    }
+    long sinceClaimMs = filtering + failingClaims > 0 ? 0 : Long.MAX_VALUE;
+    List<NodeReport.Backlog> backlogs = new ArrayList<>();
+    if (ready + filtering > 0) {
+      backlogs.add(
+          new NodeReport.Backlog(0, ready, oldestReadyMs, sinceClaimMs, "", 0, filtering > 0));
+    }
+    if (kept + quarantined > 0) {
+      backlogs.add(
+          new NodeReport.Backlog(
+              Stages.ARCHIVE, kept + quarantined, oldestKeptMs, Long.MAX_VALUE, "", 0, false));
+    }
+    return new NodeReport.Filtering(oldestReadyMs, sinceClaimMs, 0, 0, backlogs);
   }
 
   NodeSnapshot snapshot(int node) {
@@ -292,7 +338,10 @@ final class ModelCluster {
                 otherRuns.stream()
                     .map(other -> new RunRecord(other, settings, 0, runState, 1, List.of())),
                 Stream.of(run))
-            .toList());
+            .toList(),
+        Lineage.FIRST,
+        level,
+        level);
   }
 
   private String address(int node) {
@@ -407,7 +456,7 @@ final class ModelCluster {
                 archivingFailed,
                 List.of(),
                 spacing,
-                filteringOfRun,
+                filtering(),
                 node == 1 ? overdue : List.of(),
                 quarantinedEvents,
                 holdup,
@@ -418,7 +467,8 @@ final class ModelCluster {
         forgotten.stream().filter(logged -> logged.group() == node).toList(),
         NodeReport.Kin.NONE,
         dropped.getOrDefault(node, DroppedPuts.NONE),
-        NodeRelease.PLAIN);
+        NodeRelease.PLAIN,
+        new NodeReport.Flow(heldInReadoutsBytes, 0));
   }
 
   private long waitingIn(String stage) {

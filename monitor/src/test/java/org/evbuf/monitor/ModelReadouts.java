@@ -24,6 +24,7 @@ final class ModelReadouts {
     int lagMs = USUAL_LAG_MS;
     long refused;
     boolean finished;
+    boolean oneEvent;
 
     Seen(String name, int subdetector) {
       this.name = name;
@@ -37,7 +38,9 @@ final class ModelReadouts {
           name,
           subdetectors.toByteArray(),
           new Progress(
-              0, finished ? 600_000 : reached, finished || refused > 0 ? 600_000 : reached),
+              oneEvent ? reached : 0,
+              finished ? 600_000 : reached,
+              finished || refused > 0 ? 600_000 : reached),
           knownMs,
           silentMs,
           lagMs,

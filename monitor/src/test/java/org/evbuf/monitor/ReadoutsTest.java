@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.Holdup;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which of 400 readouts the status names, and what it advises. */
 class ReadoutsTest {
@@ -59,14 +60,14 @@ class ReadoutsTest {
     readouts.all.get(173).silentMs = 2_000;
     assertThat(status())
         .contains(
-            "subdetector 17 of run 7 is silent (readout crate173:1 fell silent after event 598000;")
+            "subdetector 17 of run 7 is silent (readout crate173:1 fell silent after event 598000)")
         .contains("1 silent, 399 ok", "leave-out 7 17 --from 598001");
   }
 
   @Test
   void aLateReadoutIsNamedThoughNoEventWaitsASecond() {
     readouts.all.get(173).lagMs = 800;
-    assertThat(status()).contains(", but readout crate173:1 of run 7 is 800 ms late.");
+    assertThat(status()).contains("warning: readout crate173:1 of run 7 is 800 ms late\n");
   }
 
   @Test
@@ -74,7 +75,7 @@ class ReadoutsTest {
     readouts.all.forEach(each -> each.lagMs = 900);
     assertThat(status()).contains("400 ok");
     readouts.all.forEach(each -> each.silentMs = 30_000);
-    assertThat(status()).contains("400 ok");
+    assertThat(status()).contains("400 quiet").doesNotContain("silent", "stopped");
   }
 
   @Test
@@ -99,7 +100,7 @@ class ReadoutsTest {
     readouts.all.get(171).finished = true;
     readouts.all.get(173).silentMs = 20_000;
     readouts.all.get(173).refused = 50;
-    assertThat(status()).contains("(readout crate173:1 fell silent", "1 silent, 399 ok");
+    assertThat(status()).contains("(readout crate173:1 fell silent", "1 silent, 1 quiet, 398 ok");
   }
 
   @Test
@@ -142,7 +143,8 @@ class ReadoutsTest {
     dead.silentMs = 13_000;
     dead.lagMs = 24_000;
     stopForLackOf(17);
-    assertThat(status()).contains("(readout crate173:1 fell silent", "1 silent, 1 refused, 398 ok");
+    assertThat(status())
+        .contains("(readout crate173:1 fell silent", "1 silent, 1 refused, 398 quiet");
   }
 
   /** The model's refused readouts have sent nothing beyond event 600,000. */
@@ -163,11 +165,11 @@ class ReadoutsTest {
     assertThat(status())
         .contains(
             "lacks subdetector 17, which readout crate160:1 seems to hold back until another of its fragments is saved",
-            ": evbuf run leave-out 7 17 --from 600000 --through 600900\n")
+            " evbuf run leave-out 7 17 --from 600000 --through 600900\n")
         .doesNotContain("nobody offers", "drop --through");
 
     cluster.controllerUp = false;
-    assertThat(status()).contains(": evbuf mark-incomplete 7 600900 600900\n");
+    assertThat(status()).contains(" evbuf mark-incomplete 7 600900 600900\n");
     cluster.ready = 81;
     assertThat(status()).doesNotContain("leave-out", "mark-incomplete");
   }
@@ -193,6 +195,57 @@ class ReadoutsTest {
   }
 
   @Test
+  @ExpectedToFail("journal/bugs/readout-is-ok-while-its-puts-wait.md")
+  void aReadoutIsNotOkWhileItsPutsReachNoOwner() {
+    cluster.down.addAll(List.of(2, 3));
+    cluster.unservedPuts = 1_000;
+    assertThat(readouts.diagnose(cluster).facts().runs().get(0).readouts())
+        .anyMatch(each -> each.state() != Readout.State.OK);
+  }
+
+  @Test
+  void theLastReadoutToDieIsNamedToo() {
+    readouts.all.subList(2, 400).clear();
+    readouts.all.get(0).silentMs = 35_000;
+    readouts.all.get(1).silentMs = 20_000;
+    cluster.arriving = cluster.building = cluster.filtering = 0;
+    assertThat(status())
+        .contains("readout crate1:1 of run 7 stopped too, 20 s ago", "1 silent, 1 quiet");
+  }
+
+  @Test
+  void shortJobsReplaceEachOtherButAPutByHandReplacesNone() {
+    readouts.all.subList(1, 400).clear();
+    readouts.all.get(0).silentMs = 20_000;
+    ModelReadouts.Seen byHand = readouts.add("crate0:2", 0);
+    byHand.knownMs = byHand.silentMs = 0;
+    byHand.oneEvent = true;
+    assertThat(status()).contains("1 silent, 1 ok");
+
+    readouts.all.remove(byHand);
+    for (int job = 0; job < 20; job++) {
+      ModelReadouts.Seen seen = readouts.add("crate0:" + (100 + job), 0);
+      seen.silentMs = 1_000L * job;
+      seen.knownMs = seen.silentMs + 500;
+    }
+    assertThat(status()).contains("2 ok, 19 replaced").doesNotContain("silent");
+  }
+
+  @Test
+  void allFormerNamesAreReplacedAfterNineRestartsOfEveryReadout() {
+    for (int readout = 0; readout < 400; readout++) {
+      readouts.all.get(readout).knownMs = 10_000;
+      for (int life = 1; life <= 9; life++) {
+        ModelReadouts.Seen former =
+            readouts.add("crate" + readout + ":" + (1 + life), readout / 10);
+        former.silentMs = 20_000L * life;
+        former.knownMs = former.silentMs + 10_000;
+      }
+    }
+    assertThat(status()).contains("400 ok, 3,600 replaced");
+  }
+
+  @Test
   void aStoppedBufferNamesTheEventTheReadoutAndTheCommand() {
     stopForLackOf(17);
     readouts.all.get(173).silentMs = 20_000;
@@ -200,12 +253,10 @@ class ReadoutsTest {
     assertThat(status())
         .contains(
             "event 100 of run 7 lacks subdetector 17, which nobody offers (readouts crate175:1 and crate173:1 fell silent, the first after event 570000)")
-        .contains(": evbuf run leave-out 7 17 --from 100 --through 950\n")
+        .contains(" evbuf run leave-out 7 17 --from 100 --through 950\n")
         .doesNotContain("--from EVENT", "mark-incomplete");
     cluster.controllerUp = false;
-    assertThat(status())
-        .contains(": evbuf mark-incomplete 7 100 950\n")
-        .doesNotContain("leave-out");
+    assertThat(status()).contains(" evbuf mark-incomplete 7 100 950\n").doesNotContain("leave-out");
   }
 
   @Test
@@ -235,10 +286,10 @@ class ReadoutsTest {
     assertThat(status())
         .contains(
             "event 100 of run 7 waits for 9 MB of room, and later ones lack subdetectors 17 and 2")
-        .contains(": evbuf mark-incomplete 7 950 950\n")
+        .contains(" evbuf mark-incomplete 7 950 950\n")
         .doesNotContain("leave-out");
     readouts.all.get(20).silentMs = 20_000;
-    assertThat(status()).contains(": evbuf run leave-out 7 2 --from 800 --through 950\n");
+    assertThat(status()).contains(" evbuf run leave-out 7 2 --from 800 --through 950\n");
   }
 
   @Test
@@ -272,8 +323,7 @@ class ReadoutsTest {
     readouts.all.get(0).name = "a\"} 1 \\";
     String metrics =
         new String(
-            new ReadoutMetrics(readouts.diagnose(cluster)).content().body(),
-            StandardCharsets.UTF_8);
+            new PageMetrics(readouts.diagnose(cluster)).content().body(), StandardCharsets.UTF_8);
     assertThat(metrics)
         .contains("evbuf_readout_fragments_per_second{readout=\"a\\\"} 1 \\\\\",run=\"7\"} 200.0");
     Programs.promtool(metrics, "check", "metrics");

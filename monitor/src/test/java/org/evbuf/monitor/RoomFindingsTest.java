@@ -35,7 +35,9 @@ class RoomFindingsTest {
   private void delay(long events, long offered) {
     cluster.settings = cluster.settings.withClaimAfterMs(HOUR_MS / 2);
     cluster.ready = events + offered;
-    var backlog = new NodeReport.Backlog(0, cluster.ready, 0, Long.MAX_VALUE, "", 0, false);
+    var backlog =
+        new NodeReport.Backlog(
+            0, cluster.ready, offered > 0 ? 60_000 : 0, Long.MAX_VALUE, "", 0, false);
     cluster.filteringOfRun =
         new NodeReport.Filtering(0, Long.MAX_VALUE, 0, events, List.of(backlog));
   }

@@ -69,7 +69,7 @@ class StatusPageTest {
     page =
         new StatusPage(onMove -> this::ask, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN, file);
     browser.driver.get(page.url());
-    browser.await("#sentence", summary.sentence());
+    browser.await("#headline", summary.headline());
   }
 
   @Test
@@ -86,7 +86,7 @@ class StatusPageTest {
     cluster.down.add(2);
     cluster.ready = 30_000;
     summary = cluster.diagnose();
-    browser.await("#sentence", "subdetector 17 of run 7 is silent");
+    browser.await("header", "subdetector 17 of run 7 is silent");
     assertThat(browser.texts(".lacking")).containsExactly("17");
     assertThat(browser.texts(".left-out")).containsExactly("4");
     assertThat(browser.texts(".node[data-condition=DOWN] b")).containsExactly("buffer2:7400");
@@ -95,7 +95,7 @@ class StatusPageTest {
     assertThat(browser.errors()).isEmpty();
 
     page.close();
-    browser.await("#sentence", "no news from its server");
+    browser.await("header", "no news from its server");
     assertThat(browser.texts("#state")).containsExactly("unknown");
   }
 
@@ -181,7 +181,7 @@ class StatusPageTest {
     assertThat(browser.texts(".run .note").get(0)).endsWith("0 held in quarantine");
     cluster.down.addAll(List.of(2, 3));
     summary = cluster.diagnose();
-    browser.await("#sentence", "lack a majority");
+    browser.await("header", "lack a majority");
     assertThat(browser.texts("#backlog b")).containsExactly("unknown", "unknown", "unknown");
     assertThat(browser.texts(".run .note").get(0)).contains("unknown");
     assertThat(SummaryText.of(summary)).contains("open, counts unknown");
@@ -214,7 +214,7 @@ class StatusPageTest {
     page =
         new StatusPage(onMove -> this::ask, NodeEndpointTest.LOOPBACK, NodeEndpointTest.OPEN, file);
     browser.driver.get(page.url());
-    browser.await("#sentence", "Waiting for the first sample");
+    browser.await("header", "Waiting for the first sample");
     browser.await(".costs", "at least 2 s dead time");
     assertThat(browser.driver.findElement(By.id("no-conditions")).isDisplayed()).isFalse();
   }
@@ -229,13 +229,13 @@ class StatusPageTest {
       cluster.tick();
       summary = cluster.diagnose();
       String shown = Words.number(5 * rate);
-      browser.await("#sentence", "flowing at " + shown);
+      browser.await("header", "flowing at " + shown);
       assertThat(browser.texts("#rates b").get(0)).isEqualTo(shown);
     }
     cluster.refusing = 8;
     cluster.tick();
     summary = cluster.diagnose();
-    browser.await("#sentence", "Under 1% of puts are refused");
+    browser.await("header", "Under 1% of puts are refused");
     assertThat(browser.texts("#rates .note").get(0)).startsWith("40 fragments/s refused");
     assertThat(browser.texts("#late-copies"))
         .containsExactly("100 MB awaits its last copy, the oldest for 4 s");
@@ -258,7 +258,7 @@ class StatusPageTest {
     summary = Diagnosis.unreachable(new EvbufException(Answer.NO_MAJORITY, "Connection refused"));
     browser.await("#state", "unknown");
     browser.driver.navigate().refresh();
-    browser.await("#sentence", "The cluster is down or cut off: no node answers.");
+    browser.await("#findings", "the cluster is down or cut off: no node answers");
     assertThat(browser.texts("#conditions li"))
         .singleElement()
         .asString()
@@ -312,7 +312,7 @@ class StatusPageTest {
     open(cluster);
     cluster.lacking[17] = 60;
     summary = cluster.diagnose();
-    browser.await("#sentence", "Events are incomplete");
+    browser.await("header", "Events are incomplete");
     assertThat(browser.texts("#state")).containsExactly("losing data");
   }
 
@@ -329,7 +329,7 @@ class StatusPageTest {
     cluster.overdue = List.of();
     cluster.down.addAll(List.of(2, 3));
     summary = cluster.diagnose();
-    browser.await("#sentence", "40% of puts are refused");
+    browser.await("header", "40% of puts are refused");
     assertThat(browser.texts("#state")).as("a writer may resend").containsExactly("held up");
     String red = colour();
     assertThat(List.of(green, amber, red)).doesNotHaveDuplicates();
@@ -378,10 +378,26 @@ class StatusPageTest {
   }
 
   @Test
+  void nodesAndFillStayOnTheFirstScreenWhileTwoNodesAreDead() throws Exception {
+    ModelCluster cluster = new ModelCluster(7);
+    cluster.down.addAll(List.of(2, 3));
+    cluster.busy = BusySignal.Cause.STOPPED;
+    cluster.diagnose();
+    browser.resize(1920, 1080);
+    open(cluster);
+    String bottom = "return document.querySelector('%s').getBoundingClientRect().bottom";
+    browser.screenshot("page-two-dead");
+    assertThat(measure(bottom.formatted("#nodes"))).isLessThan(1080);
+    browser.resize(360, 740);
+    assertThat(browser.texts("#vitals").get(0)).startsWith("5 of 7 nodes up · fullest node 0%");
+    assertThat(measure(bottom.formatted("#vitals"))).isLessThan(740);
+  }
+
+  @Test
   void clusterThatHangsDoesNotStayGreen() throws Exception {
     open(new ModelCluster(5));
     answering.acquire();
-    browser.await("#sentence", "The cluster has stopped answering.");
+    browser.await("header", "The cluster has stopped answering.");
     assertThat(browser.texts("#state")).containsExactly("unknown");
   }
 
@@ -389,9 +405,7 @@ class StatusPageTest {
   void wallDisplayIsFilledWithLargeType() throws Exception {
     browser.resize(1920, 1080);
     open(new ModelCluster(5));
-    assertThat(
-            measure(
-                "return document.querySelector('main > section').getBoundingClientRect().bottom"))
+    assertThat(measure("return document.querySelector('.middle').getBoundingClientRect().bottom"))
         .isBetween(1050.0, 1080.0);
     assertThat(measure("return document.querySelector('header').offsetWidth")).isGreaterThan(1870);
     String sizes =

@@ -9,13 +9,32 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.evbuf.protocol.EventSpans.Span;
+import org.evbuf.protocol.wire.Since;
 
 /**
  * One group's part of a {@link BlockLedger}.
  *
  * @param ledger without its lists of events, which follow, one for each slot that the group holds
  */
-public record BlockShare(BlockLedger ledger, List<OfSlot> begun, List<OfSlot> incomplete) {
+public record BlockShare(
+    BlockLedger ledger,
+    List<OfSlot> begun,
+    List<OfSlot> incomplete,
+    @Since(value = Ending.KEPT_FROM_LEVEL, droppable = true) Tail tail) {
+
+  /**
+   * How many of the block's numbers lie after its last event, and after the highest that began.
+   * Each is 0 if the group doesn't know that event.
+   */
+  public record Tail(long afterLast, long afterBegun) {
+    public static final Tail UNKNOWN = new Tail(0, 0);
+
+    /** One group's word is enough for the last event, but any may hold a later one. */
+    Tail and(Tail other) {
+      return new Tail(Math.max(afterLast, other.afterLast), Math.min(afterBegun, other.afterBegun));
+    }
+  }
+
   /**
    * Those of a slot's event numbers that lie in these spans. The other slots' ranges therefore cut
    * no span in two.
@@ -28,13 +47,15 @@ public record BlockShare(BlockLedger ledger, List<OfSlot> begun, List<OfSlot> in
   public static BlockLedger sum(Placement placement, List<BlockShare> shares) {
     BlockCounts counts =
         BlockCounts.sum(shares.stream().map(share -> share.ledger.counts()).toList());
+    Tail tail = shares.stream().map(BlockShare::tail).reduce(Tail::and).orElseThrow();
     return new BlockLedger(
         shares.get(0).ledger.span(),
         shares.stream().allMatch(share -> share.ledger.closed()),
         shares.stream().anyMatch(share -> share.ledger.salvaged()),
         counts.withNumbers(
             join(placement, shares.stream().flatMap(share -> share.begun.stream())),
-            join(placement, shares.stream().flatMap(share -> share.incomplete.stream()))));
+            join(placement, shares.stream().flatMap(share -> share.incomplete.stream()))),
+        Math.min(tail.afterLast, tail.afterBegun));
   }
 
   private static Optional<EventSpans> join(Placement placement, Stream<OfSlot> lists) {

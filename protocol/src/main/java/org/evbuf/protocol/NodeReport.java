@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.evbuf.protocol.wire.Since;
 
 /**
  * A node's report on itself, which it sends to the controller once a second and to anyone who asks.
@@ -35,7 +36,11 @@ public record NodeReport(
     List<LoggedRun> forgotten,
     Kin kin,
     DroppedPuts dropped,
-    NodeRelease release) {
+    NodeRelease release,
+    @Since(value = NodeReport.FLOW_LEVEL, droppable = true) Flow flow) {
+
+  /** Below this level a report has no {@link Flow}, and no counts by stage. */
+  public static final int FLOW_LEVEL = 15;
 
   /** Of a node that has dropped nothing, and has no clients. */
   public NodeReport(
@@ -69,7 +74,18 @@ public record NodeReport(
         forgotten,
         kin,
         DroppedPuts.NONE,
-        NodeRelease.PLAIN);
+        NodeRelease.PLAIN,
+        Flow.NONE);
+  }
+
+  /**
+   * What its flow control does.
+   *
+   * @param heldBytes the unsaved puts for this node, as their readouts have last said
+   * @param shedFragments refused in an overload since the process started
+   */
+  public record Flow(long heldBytes, long shedFragments) {
+    public static final Flow NONE = new Flow(0, 0);
   }
 
   /**

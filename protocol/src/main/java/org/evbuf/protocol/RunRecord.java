@@ -1,6 +1,7 @@
 package org.evbuf.protocol;
 
 import java.util.List;
+import java.util.Optional;
 import org.evbuf.protocol.wire.FormerComponents;
 import org.evbuf.protocol.wire.Packed;
 import org.evbuf.protocol.wire.Usually;
@@ -73,6 +74,16 @@ public record RunRecord(
   public RunRecord with(RunSettings changed, State newState, int newRevision, List<LeftOut> spans) {
     return new RunRecord(
         run, changed, groupList, newState, newRevision, spans, judges, provenance, description);
+  }
+
+  /** The closes that are under way. */
+  public List<Ending> openEndings() {
+    return state == State.OPEN ? settings.openEndings() : List.of();
+  }
+
+  /** The event at which the run ends or has ended, if it was given one. */
+  public Optional<Long> lastEvent() {
+    return settings.endingOf(Optional.empty()).filter(Ending::hasLastEvent).map(Ending::lastEvent);
   }
 
   public RunRecord replaying(Provenance.Source source) {

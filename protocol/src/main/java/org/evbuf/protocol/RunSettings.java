@@ -29,7 +29,8 @@ import org.evbuf.protocol.wire.Usually;
  * @param headStartMs claims take its events as if they had waited this much longer
  * @param partialStreams a keep frees the fragments that none of its streams needs. Any other stream
  *     needs all
- * @param endings the closes that are under way, in the order in which they will take effect
+ * @param endings the closes that are under way, in the order in which they will take effect. Before
+ *     them come the newest of closed blocks. A closed run keeps its own
  * @param types if there are any, each event is of one, and has only that type's subdetectors
  */
 public record RunSettings(
@@ -291,9 +292,16 @@ public record RunSettings(
 
   /** The endings of its closed blocks are over. */
   public RunSettings withBlocks(Blocks wanted) {
-    List<Ending> left =
-        endings.stream().filter(each -> each.block().filter(wanted::isClosed).isEmpty()).toList();
-    return withEndings(left).with(draft -> draft.blocks = wanted);
+    return withEndings(endingsOpenIn(wanted)).with(draft -> draft.blocks = wanted);
+  }
+
+  /** The endings that are under way, if the run is open. */
+  public List<Ending> openEndings() {
+    return endingsOpenIn(blocks);
+  }
+
+  private List<Ending> endingsOpenIn(Blocks those) {
+    return endings.stream().filter(each -> each.block().filter(those::isClosed).isEmpty()).toList();
   }
 
   public RunSettings withEndings(List<Ending> wanted) {

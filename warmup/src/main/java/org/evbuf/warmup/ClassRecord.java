@@ -6,7 +6,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
- * The record of a node's classes, which the JVM maps at the next start (journal/restart-of-all.md).
+ * The record of a node's classes, which the JVM maps at the next start
+ * (journal/decisions/restart-of-all.md).
  */
 final class ClassRecord {
   /** The launcher names itself in this system property while there is no record. */

@@ -11,7 +11,7 @@ import org.evbuf.server.node.MachineShare;
 /**
  * Gives a synthetic load what the compilers leave of so many cores. Cold code is slow, so at a
  * fixed rate it would take all of a small machine, and starve the compilers that it is there to
- * feed (journal/starved-compilers.md).
+ * feed (journal/decisions/starved-compilers.md).
  */
 final class LoadPacer {
   private static final long MIN_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(2);

@@ -13,7 +13,7 @@ import javax.management.ObjectName;
 /**
  * Keeps the JVM's optimising compiler out of a small machine's bursts. Methods that run a few times
  * a second reach it minutes after the warm-up, and one of them can take it 400 ms. On two cores a
- * burst has no such time to spare. See journal/late-compiles.md.
+ * burst has no such time to spare. See journal/decisions/late-compiles.md.
  */
 final class OptimisingCompiler {
   /** With more, the compiler has a core to itself. */

@@ -49,7 +49,8 @@ class AccountsTest {
         new BlockShare(
             new BlockLedger(new EventSpans.Span(0, 999), true, false, counts),
             List.of(),
-            List.of());
+            List.of(),
+            BlockShare.Tail.UNKNOWN);
     script(
         request ->
             request instanceof Request.CountBlock count

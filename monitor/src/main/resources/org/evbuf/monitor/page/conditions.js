@@ -13,7 +13,7 @@ function row({ startMs, startKnown, endMs, causes, refusedFragments, deadMs, unr
     endMs ? "" : "lasting",
     element("span", "span", endMs ? `${start} to ${clock(endMs)}` : `${start}, goes on`),
     element("b", "costs", costs.filter(Boolean).join(" · ")),
-    element("p", "cause", causes.join("; ")),
+    element("p", "cause", causes.join("\n")),
   );
 }
 

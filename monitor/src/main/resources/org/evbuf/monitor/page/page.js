@@ -1,5 +1,6 @@
 import { chart } from "./chart.js";
 import { showConditions } from "./conditions.js";
+import { showFindings } from "./findings.js";
 import { showNodes } from "./nodes.js";
 import { showReadouts } from "./readouts.js";
 import { byId, bytes, clock, compact, duration, element, number, percent, setText } from "./text.js";
@@ -50,7 +51,7 @@ function showCharts({ history, known: { now, facts }, summary: { state } }) {
   const outlook = seconds > 0 && state !== "FLOWING" ? `, ${what} in about ${duration(seconds * 1000)}` : "";
   const signal = busy.cause === "NONE" ? "" : `Busy (${busy.cause.toLowerCase()}) · `;
   const uneven = fill.unevenZones ? ` · Uneven zones cost ${Math.round(fill.unevenZones.lostPermille / 10)}%` : "";
-  drawFill(history, now, `${signal}${bytes(fill.storedBytes)} of ${bytes(fill.capacityBytes)}${outlook}${uneven}`);
+  drawFill(history, now, `${signal}${bytes(fill.storedBytes)} of payload, plus index${outlook}${uneven}`);
 }
 
 function subdetectorsOf(run) {
@@ -140,34 +141,50 @@ function showCopies({ groups, perSecond, lateCopies, controller }) {
   setText(byId("controller"), controller ? `Controller on ${controller}` : "The controller is down");
 }
 
-let shownTasks = "";
+function showStages(stages) {
+  const row = ({ name, runs, state, waiting, inPerSecond, outPerSecond, secondsUntilEmpty }) => {
+    const parts = [
+      state.toLowerCase(),
+      `${number(waiting)} waiting`,
+      inPerSecond !== null && `${number(inPerSecond)} in/s, ${number(outPerSecond)} out/s`,
+      secondsUntilEmpty > 0 && `gone in about ${duration(secondsUntilEmpty * 1000)}`,
+    ];
+    const title = element("b", "", `Stage ${name} of run${runs.length > 1 ? "s" : ""} ${runs.join(", ")}: `);
+    return element("li", "", title, parts.filter(Boolean).join(" · "));
+  };
+  // The charts have the rates of a single stage.
+  byId("stages").replaceChildren(...(stages.length > 1 ? stages.map(row) : []));
+}
+
+/** What must be on the first screen, however long the list of findings is. */
+function showVitals({ nodes, fill, heldInReadoutsBytes, perSecond }) {
+  const parts = [
+    `${number(nodes.filter((node) => node.verdict !== "DOWN").length)} of ${number(nodes.length)} nodes up`,
+    `fullest node ${percent(fill.permille)}`,
+    heldInReadoutsBytes !== null && `${bytes(heldInReadoutsBytes)} in the readouts, not yet saved`,
+    perSecond.shedFragments > 0 && `${number(perSecond.shedFragments)} fragments/s shed`,
+  ];
+  setText(byId("vitals"), parts.filter(Boolean).join(" · "));
+}
 
 /** No node knows whether a refused put is lost or will be sent again. */
 const lossOf = ({ runs, recent }) =>
   recent.timedOut > 0 || runs.some((run) => run.lacking.length > 0) ? "losing data" : "held up";
 
-function showVerdict({ state, sentence, losing, findings, advice, facts }) {
+function showVerdict({ state, headline, losing, ranked, facts }) {
   const word = losing && state === "DEGRADED" ? lossOf(facts) : state.toLowerCase();
   document.body.dataset.state = state;
   document.body.classList.toggle("losing", losing);
   document.title = `evbuf: ${word}`;
   setText(byId("state"), word);
-  setText(byId("sentence"), sentence);
-  const tasks = new Set(
-    findings.map((finding, index) =>
-      sentence.toLowerCase().includes(finding.toLowerCase()) ? advice[index] : `Also, ${finding}. ${advice[index]}`,
-    ),
-  );
-  // An unchanged list is left alone, so that a command in it can be copied.
-  const wanted = [...tasks].join("\n");
-  if (wanted !== shownTasks) byId("findings").replaceChildren(...[...tasks].map((text) => element("li", "", text)));
-  shownTasks = wanted;
+  setText(byId("headline"), headline);
+  showFindings(ranked);
 }
 
 let newest = { atMs: 0, seenMs: 0 };
 
-function showUnknown(sentence) {
-  showVerdict({ state: "UNKNOWN", sentence, losing: false, findings: [], advice: [] });
+function showUnknown(headline) {
+  showVerdict({ state: "UNKNOWN", headline, losing: false, ranked: [] });
 }
 
 function show(view) {
@@ -186,6 +203,8 @@ function show(view) {
     ? facts.runs.map((run) => runOf(run, isCounted(now)))
     : [element("p", "note", "No run is open")];
   byId("runs").replaceChildren(...runs);
+  showStages(isCounted(now) ? facts.stages : []);
+  showVitals(facts);
   showReadouts(facts.runs);
   showCopies(facts);
   showNodes(facts.nodes);

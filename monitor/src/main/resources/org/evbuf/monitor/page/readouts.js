@@ -13,7 +13,7 @@ const COLUMNS = {
   Refused: (readout) => number(readout.refused),
 };
 /** The worst first. */
-const STATES = ["SILENT", "LATE", "REFUSED", "OK", "REPLACED"];
+const STATES = ["SILENT", "LATE", "REFUSED", "QUIET", "OK", "REPLACED"];
 
 const newRow = (tag) => element("tr", "", ...Object.keys(COLUMNS).map((heading) => element(tag, "", heading)));
 byId("readout-headings").append(newRow("th"));

@@ -28,6 +28,13 @@ final class IoThread {
   /** A socket that has ended is read regardless. Past this much, the rest of it is dropped. */
   static final int MAX_BYTES = CALL_BYTES + 2 * Limits.MAX_FRAME_BYTES;
 
+  /**
+   * A link with puts keeps its place in the line for so many reads, which is about all that its
+   * sockets hold. With one read each, a busy node would leave the largest subdetector ever further
+   * behind. See journal/measurements/heavy-readout.md.
+   */
+  private static final int READS_IN_A_ROW = 16;
+
   /** How often it is asked how far it has read, at most. */
   private static final int PROBE_MS = 10;
 
@@ -38,6 +45,7 @@ final class IoThread {
   private static final class Wait {
     final long readThroughMs;
     long reportedNanos = System.nanoTime();
+    int reads;
 
     Wait(long readThroughMs) {
       this.readThroughMs = readThroughMs;
@@ -154,15 +162,24 @@ final class IoThread {
     for (RelayedLink.FarEnd link : List.copyOf(waiting.keySet())) {
       Wait wait = waiting.get(link);
       if (wait != null && link.hasRoom()) {
-        waiting.remove(link);
-        link.socket().holdBack(false);
-        link.socket().read();
+        readInItsPlace(link, wait);
       } else if (wait != null && nowNanos - wait.reportedNanos >= SIGN_OF_LIFE_NANOS) {
         wait.reportedNanos = nowNanos;
         link.onFrameProgress(link.socket());
       }
     }
     anyWaiting = !waiting.isEmpty();
+  }
+
+  private void readInItsPlace(RelayedLink.FarEnd link, Wait wait) {
+    link.socket().holdBack(false);
+    while (link.socket().read() && link.sendsPuts() && ++wait.reads < READS_IN_A_ROW) {
+      if (!link.hasRoom()) {
+        link.socket().holdBack(true);
+        return;
+      }
+    }
+    waiting.remove(link);
   }
 
   void forget(RelayedLink.FarEnd link) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The threads that move a node's payloads, so that its deciding loop need not. They serve the
  * sockets of clients and of peers' bulk links. Handshakes and peers' control links stay on the
- * deciding loop, as do all listeners and the links that those see (journal/io-threads.md).
+ * deciding loop, as do all listeners and the links that those see
+ * (journal/decisions/io-threads.md).
  */
 public final class IoThreads implements Link.Dialer, AutoCloseable {
   /** The work on a frame that needs none of the listener's state. An instance serves one thread. */

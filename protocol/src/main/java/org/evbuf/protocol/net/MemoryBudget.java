@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
  * The memory of all that is passing through one node. Half of it is reserved for the uses in equal
  * parts, so that each goes on whatever the others hold, and commits with them. Of the other half, a
  * use may take as much as it leaves free. These are the dynamic thresholds of a switch's shared
- * buffer (journal/memory-budget.md).
+ * buffer (journal/decisions/memory-budget.md).
  *
  * <p>Any thread may call it.
  */

@@ -16,7 +16,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * XXH3 in the processor's vector instructions, from xxHash's own code as LWJGL packs it. Where that
- * doesn't load, {@link FragmentHasher} gets the same hashes in Java (journal/io-threads.md).
+ * doesn't load, {@link FragmentHasher} gets the same hashes in Java
+ * (journal/decisions/io-threads.md).
  */
 final class NativeXxh3 implements FragmentHasher.Vectorised {
   private static final AtomicBoolean asked = new AtomicBoolean();

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Netty's own handler takes a buffer and a promise for each 16 KB record, and writes a few
  * records to a system call. This one writes up to 240 KiB at once, and decrypts a whole read
- * straight into the buffer from which its frames are handled (journal/cost-of-an-event.md).
+ * straight into the buffer from which its frames are handled
+ * (journal/decisions/cost-of-an-event.md).
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write fails the later ones, or the read.
 final class TlsRecords extends ChannelDuplexHandler {

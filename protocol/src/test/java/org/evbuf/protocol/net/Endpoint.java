@@ -59,7 +59,7 @@ final class Endpoint implements Link.Listener, AutoCloseable {
     return this;
   }
 
-  private static void readAll(Link link) {
+  static void readAll(Link link) {
     for (boolean more = true; more; ) {
       more = link.read();
     }

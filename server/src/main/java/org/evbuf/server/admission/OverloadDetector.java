@@ -6,7 +6,7 @@ import org.evbuf.server.support.Ticks;
 /**
  * Tells from the {@link Load#putWaitMs wait of a node's puts} when the trigger should pause. Waits
  * are measured in parts of a put's time to its deadline, which is 5 s by default. See
- * journal/lasting-overload.md.
+ * journal/decisions/lasting-overload.md.
  */
 public final class OverloadDetector {
   /**

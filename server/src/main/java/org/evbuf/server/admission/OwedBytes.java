@@ -74,32 +74,27 @@ final class OwedBytes {
   }
 
   /**
-   * A readout holds this fragment, or it has arrived. Its event counts until {@code untilMs},
-   * unless more is heard of it.
+   * A readout holds this fragment, or it has arrived. Unless more is heard of its event, that
+   * counts until {@code namedUntilMs} if all its fragments have been named, and else until {@code
+   * untilMs}. Returns false if the event has not been taken.
    */
-  void count(FragmentTable rows, int row, boolean arrived, long untilMs) {
+  boolean count(FragmentTable rows, int row, boolean arrived, long namedUntilMs, long untilMs) {
     long event = rows.event(row);
     Taken taken = events.getAndMoveToLast(event);
     if (taken == null) {
-      return;
+      return false;
     }
-    taken.untilMs = untilMs;
     int bytes = Limits.PUT_OVERHEAD_BYTES + rows.length(row);
     boolean first = name(taken, rows.subdetector(row), bytes);
     if (first != arrived) {
       hold(taken, first ? bytes : -Math.min(taken.heldBytes, bytes));
     }
-    if (taken.heldBytes == 0 && (taken.namedCount == usualBytes.length || !taken.expectsAll)) {
-      end(events.remove(event));
+    boolean allNamed = taken.namedCount == usualBytes.length || !taken.expectsAll;
+    taken.untilMs = allNamed ? namedUntilMs : untilMs;
+    if (taken.heldBytes == 0 && allNamed) {
+      end(events.removeLast());
     }
-  }
-
-  /** Whether its event expects another fragment that no readout has named. */
-  boolean lacksNamesBeside(FragmentTable rows, int row) {
-    Taken taken = events.get(rows.event(row));
-    return taken != null
-        && taken.expectsAll
-        && taken.namedCount + (taken.named.get(rows.subdetector(row)) ? 0 : 1) < usualBytes.length;
+    return true;
   }
 
   /** Returns whether this is the first time. */

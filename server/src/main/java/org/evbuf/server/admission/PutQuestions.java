@@ -126,6 +126,7 @@ final class PutQuestions {
       return Reply.Answers.AGAIN;
     }
     stats.refusedFragments++;
+    stats.shedFragments++;
     return Answer.FULL.code();
   }
 }

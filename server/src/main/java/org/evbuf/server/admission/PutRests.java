@@ -96,7 +96,8 @@ final class PutRests {
   void keepRestOf(PutQueue queue, ArrivedPut put, byte[] codes, boolean storesAny) {
     Fragments rest = PutHandler.withCode(put.request.fragments(), codes, Reply.Answers.AGAIN);
     long nowMs = clockMs.getAsLong();
-    long progressMs = storesAny ? nowMs : Math.min(nowMs, put.progressMs);
+    // Its wait in the queue doesn't count: sent again, it would only wait there once more.
+    long progressMs = storesAny ? nowMs : nowMs - Math.max(0, put.arrivedMs - put.progressMs);
     if (rest.table().length > 0
         && nowMs - progressMs < PutQueue.STUCK_MS + 2 * rate.commitMs()
         && bytes < memory.limitOf(Use.PUTS)) {

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 /**
  * The events that one group has lately refused before they began, so that all their readouts get
  * the same answer. Otherwise a readout that comes a moment later, when there is room again, would
- * begin an event that can never be whole. See journal/overload-levels-off.md.
+ * begin an event that can never be whole. See journal/decisions/overload-levels-off.md.
  */
 final class RefusedEvents {
   /** A put's default deadline. A readout that lags by more may begin such an event after all. */
@@ -18,12 +18,15 @@ final class RefusedEvents {
 
   // An event's state is one of these, or the subdetector that first found no room.
   private static final int NOT_REFUSED = -1;
-  private static final int SHED = -2;
-  private static final int SENT_AGAIN = -3;
+  private static final int SENT_AGAIN = -2;
 
   private record Refusal(int state, long untilMs) {}
 
+  /** The events of one bucket that were shed, as every readout names them all, and in a row. */
+  private record Shed(long events, long untilMs) {}
+
   private final LongSupplier clockMs;
+  private final BucketMap<Shed> shed = new BucketMap<>();
 
   /** By run and event, oldest first. */
   private final Long2ObjectMap<Long2ObjectLinkedOpenHashMap<Refusal>> runs =
@@ -37,17 +40,22 @@ final class RefusedEvents {
   }
 
   void shed(long run, long event) {
-    remember(run, event, SHED);
+    Shed former = shed.get(run, event);
+    if (former != null || shed.size() < MAX_EVENTS) {
+      long events = (former == null ? 0 : former.events) | 1L << BucketMap.offsetOf(event);
+      shed.put(run, event, new Shed(events, clockMs.getAsLong() + REMEMBERED_MS));
+    }
   }
 
   boolean isShed(long run, long event) {
-    return stateOf(run, event) == SHED;
+    Shed bucket = shed.get(run, event);
+    return bucket != null && (bucket.events >>> BucketMap.offsetOf(event) & 1) != 0;
   }
 
   /** A readout that sends its fragment again has kept it, so the event may yet be whole. */
   void onNoRoom(long run, long event, int subdetector) {
     int state = stateOf(run, event);
-    if (state == NOT_REFUSED || state == subdetector) {
+    if ((state == NOT_REFUSED || state == subdetector) && !isShed(run, event)) {
       remember(run, event, state == subdetector ? SENT_AGAIN : subdetector);
       noRoomUntilMs = clockMs.getAsLong() + REMEMBERED_MS;
     }
@@ -66,6 +74,7 @@ final class RefusedEvents {
 
   void tick() {
     long nowMs = clockMs.getAsLong();
+    shed.removeOldestWhile(bucket -> bucket.untilMs <= nowMs);
     for (Long2ObjectLinkedOpenHashMap<Refusal> refusals : runs.values()) {
       while (!refusals.isEmpty() && refusals.get(refusals.firstLongKey()).untilMs <= nowMs) {
         refusals.removeFirst();

@@ -14,7 +14,7 @@ import org.evbuf.server.support.CoverageMark;
  * Decides on each event as a whole, when a readout first names it. A busy node <em>takes</em> it if
  * it can save it in time, beside all that it is owed already. Otherwise the event stays in all its
  * readouts, and is <em>shed</em> if the trigger ignores the busy signal. Refusing fragments at
- * random would leave no event whole. See journal/shedding.md.
+ * random would leave no event whole. See journal/decisions/shedding.md.
  */
 final class Shedder {
   /** Of a put's time: the most work that is taken. Holding back any sooner only costs packets. */
@@ -80,7 +80,8 @@ final class Shedder {
   void onRefused(long run, FragmentTable rows, int row) {
     OwedBytes owed = runs.get(run);
     if (owed != null) {
-      owed.count(rows, row, true, clockMs.getAsLong() + ENDS_MS);
+      long untilMs = clockMs.getAsLong() + ENDS_MS;
+      owed.count(rows, row, true, untilMs, untilMs);
     }
   }
 
@@ -102,32 +103,34 @@ final class Shedder {
     double eventBytes = 0;
     // A batch is taken whole if need be, since its parts would each cost a put.
     boolean fits = aheadBytes <= budgetBytes && !(limited && rests.anyWaitOf(batch.run));
+    // Named fragments were taken to come in time. Others may lie unread until their deadline.
+    long namedUntilMs = nowMs + (long) (MOST * batch.rememberedMs());
+    long untilMs = nowMs + batch.rememberedMs();
     FragmentTable rows = batch.rows;
     for (int row = 0; row < rows.count(); row++) {
       long event = rows.event(row);
-      if (!owed.admits(rows, row) || queue.isShed(batch.run, event)) {
+      if (!owed.admits(rows, row)
+          || queue.isShed(batch.run, event)
+          || owed.count(rows, row, batch.arrived, namedUntilMs, untilMs)) {
         continue;
-      } else if (!owed.isTaken(event)) {
-        boolean begun = queue.begun(batch.run, event);
-        if (limited && !begun) {
-          if (rows.type(row) != type) {
-            type = rows.type(row);
-            eventBytes = owed.ofOneEvent(type);
-          }
-          double withItBytes = aheadBytes + Math.max(eventBytes, rows.length(row));
-          // So little is let in at any rate. If it is late, a link or a sync is slow, and refusals
-          // would speed nothing up.
-          if (withItBytes >= rate.leastWindowBytes()
-              && !takes(queue, batch, event, fits && aheadBytes <= OVERRUN * budgetBytes)) {
-            continue;
-          }
-          aheadBytes = withItBytes;
-        }
-        owed.take(queue.owner.replica.group, event, rows.type(row), begun);
       }
-      // Named fragments were taken to come in time. Others may lie unread until their deadline.
-      double awaited = owed.lacksNamesBeside(rows, row) ? 1 : MOST;
-      owed.count(rows, row, batch.arrived, nowMs + (long) (awaited * batch.rememberedMs()));
+      boolean begun = queue.begun(batch.run, event);
+      if (limited && !begun) {
+        if (rows.type(row) != type) {
+          type = rows.type(row);
+          eventBytes = owed.ofOneEvent(type);
+        }
+        double withItBytes = aheadBytes + Math.max(eventBytes, rows.length(row));
+        // So little is let in at any rate. If it is late, a link or a sync is slow, and refusals
+        // would speed nothing up.
+        if (withItBytes >= rate.leastWindowBytes()
+            && !takes(queue, batch, event, fits && aheadBytes <= OVERRUN * budgetBytes)) {
+          continue;
+        }
+        aheadBytes = withItBytes;
+      }
+      owed.take(queue.owner.replica.group, event, rows.type(row), begun);
+      owed.count(rows, row, batch.arrived, namedUntilMs, untilMs);
     }
   }
 

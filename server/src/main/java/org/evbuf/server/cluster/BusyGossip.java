@@ -52,7 +52,7 @@ public final class BusyGossip {
   private static final int SPARE_HOPS = 3;
 
   /** A longer step of the clock is a pause of this process, in which it knew nothing. */
-  private static final int MAX_STEP_MS = 1000;
+  static final int MAX_STEP_MS = 1000;
 
   private record Heard(PeerMessage.Pressure pressure, long atMs) {}
 

@@ -18,17 +18,21 @@ import org.evbuf.server.peer.PeerTable;
  * reports.
  */
 public final class ControllerClient {
-  static final long REPORT_MS = 1000;
+  /** The beat of all routine work between the nodes and the controller. */
+  public static final long REPORT_MS = 1000;
+
   private static final long BLOCKS_MS = 5000;
-  private static final long SEARCH_MS = 200;
-  private static final long SOON_MS = 50;
+
+  /** A node that lacks the controller or a cluster asks so often. */
+  public static final long SEARCH_MS = 200;
+
+  /** News is reported, and planned for, no sooner than this after the last time. */
+  static final long SOON_MS = 50;
 
   /**
    * How long a newer map is waited for before asking for it, since its edit is usually on the way.
    */
   private static final long MAP_GRACE_MS = 150;
-
-  private static final long MAP_RETRY_MS = 1000;
 
   private final NodeSettings settings;
   private final LongSupplier clockMs;
@@ -86,7 +90,7 @@ public final class ControllerClient {
       newerMapHolder = 0;
     } else if (newerMapHolder != 0 && nowMs >= askForMapAtMs) {
       peers.send(newerMapHolder, new PeerMessage.WantMap(cachedMap.map().version()));
-      askForMapAtMs = nowMs + MAP_RETRY_MS;
+      askForMapAtMs = nowMs + REPORT_MS;
     }
     if (service.owner() != 0) {
       follow(service.owner(), peers.addressOf(service.owner()));

@@ -47,10 +47,6 @@ import org.jspecify.annotations.Nullable;
  * and commits and spreads edits of the map.
  */
 public final class ControllerService {
-  private static final long PLAN_MS = 1000;
-  private static final long SOON_MS = 50;
-
-  private static final int MAX_COMMANDS_PER_EDIT = 64;
 
   private static final Reply NO_ROOM =
       new Reply.Busy(Answer.NO_MAJORITY, "the controller's disk is full");
@@ -163,7 +159,8 @@ public final class ControllerService {
     if (!editing) {
       records().skipFor(term).ifPresent(skip -> commit(skip, reply -> {}));
     }
-    if (!editing && clockMs.getAsLong() - plannedMs >= (planSoon ? soonMs() : PLAN_MS)) {
+    if (!editing
+        && clockMs.getAsLong() - plannedMs >= (planSoon ? soonMs() : ControllerClient.REPORT_MS)) {
       plannedMs = clockMs.getAsLong();
       MapEdit edit = Planner.plan(records().map(), current);
       planSoon = !edit.isEmpty();
@@ -178,7 +175,9 @@ public final class ControllerService {
 
   /** Each edit costs every node some work, so a larger cluster makes fewer and larger ones. */
   private long soonMs() {
-    return Math.min(PLAN_MS / 4, SOON_MS + records().map().nodes().size() / 2);
+    return Math.min(
+        ControllerClient.REPORT_MS / 4,
+        ControllerClient.SOON_MS + records().map().nodes().size() / 2);
   }
 
   /**
@@ -378,7 +377,6 @@ public final class ControllerService {
     List<Consumer<Reply>> answers = new ArrayList<>();
     boolean tried = false;
     while (!waiting.isEmpty()
-        && answers.size() < MAX_COMMANDS_PER_EDIT
         && editCodec().size(commands.edit()) < Planner.MAX_RUN_BYTES_PER_EDIT) {
       WaitingCommand command = waiting.remove();
       boolean tries = command.request instanceof Request.TryCommit;
@@ -452,7 +450,7 @@ public final class ControllerService {
   private void spread(MapEdit edit) {
     PeerMessage message = new PeerMessage.MapEdits(List.of(editCodec().encode(edit)));
     for (ClusterMap.Node each : records().map().nodes()) {
-      if (each.id() != peers.selfId() && peers.heardWithin(each.id(), 3 * PLAN_MS)) {
+      if (each.id() != peers.selfId() && peers.heardWithin(each.id(), NodeLiveness.QUIET_MS)) {
         // On the link that answers its reports. A bulk link to each would take hundreds of
         // handshakes.
         peers.send(each.id(), message);

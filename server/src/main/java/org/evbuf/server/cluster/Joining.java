@@ -12,15 +12,11 @@ import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.support.Cadence;
 
 /** How a node that is in no cluster finds one: it takes the map that most of its seeds have. */
 final class Joining {
-  private static final long ASK_MS = 200;
-  private static final long INVITE_MS = 2_000;
   private static final int ASKED_AT_ONCE = 3;
-
-  /** How long a silent seed is waited for, or keeps its vote, once each has been asked. */
-  private static final long PATIENCE_MS = 2_000;
 
   private record Answer(ClusterMap map, long atMs) {}
 
@@ -33,8 +29,8 @@ final class Joining {
   private final MapMachine cachedMap;
   private final PeerTable peers;
   private final Map<Long, Answer> answers = new LinkedHashMap<>();
-  private long askedMs = Long.MIN_VALUE / 2;
-  private long invitedMs;
+  private final Cadence asking = new Cadence(ControllerClient.SEARCH_MS);
+  private final Cadence inviting = new Cadence(ControllerClient.REPORT_MS);
   private long patientUntilMs = Long.MAX_VALUE;
   private int nextSeed;
 
@@ -57,9 +53,7 @@ final class Joining {
   }
 
   void tick() {
-    long nowMs = clockMs.getAsLong();
-    if (nowMs - askedMs >= ASK_MS) {
-      askedMs = nowMs;
+    if (asking.take(clockMs.getAsLong())) {
       for (int asked = 0; asked < Math.min(ASKED_AT_ONCE, seeds.size()); asked++) {
         String seed = seeds.get(nextSeed++ % seeds.size());
         peers.sendNow(
@@ -72,8 +66,7 @@ final class Joining {
 
   /** For a node that speaks for a majority of the controller. */
   void inviteSeeds() {
-    if (clockMs.getAsLong() - invitedMs >= INVITE_MS) {
-      invitedMs = clockMs.getAsLong();
+    if (inviting.take(clockMs.getAsLong())) {
       for (String seed : seeds) {
         peers.sendNow(0, seed, false, List.of(new PeerMessage.Invitation(givenSeeds)));
       }
@@ -100,8 +93,9 @@ final class Joining {
     decide();
   }
 
+  /** How long a silent seed is waited for, or keeps its vote. */
   private long patienceMs() {
-    return ASK_MS * (seeds.size() / ASKED_AT_ONCE) + PATIENCE_MS;
+    return ControllerClient.SEARCH_MS * (seeds.size() / ASKED_AT_ONCE) + PeerTable.LISTEN_MS;
   }
 
   private void decide() {

@@ -10,6 +10,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.server.controller.MapMachine;
+import org.evbuf.server.peer.LinkMonitor;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
@@ -30,9 +31,6 @@ public final class ReportRelay {
 
   /** With fewer ways than this, one cut link may leave a node none. */
   private static final int LEAST_WAYS = 2;
-
-  /** A sick node has been found out after so long in touch. */
-  private static final long TRIAL_MS = 5_000;
 
   /** A node that is no neighbour, and has been asking for help from one time to the other. */
   private record Asker(long sinceMs, long lastMs) {}
@@ -90,7 +88,7 @@ public final class ReportRelay {
 
   /** The controller offers no way round itself. */
   void tick() {
-    askers.values().removeIf(asker -> clockMs.getAsLong() - asker.lastMs > TRIAL_MS);
+    askers.values().removeIf(asker -> clockMs.getAsLong() - asker.lastMs > LinkMonitor.LASTING_MS);
     int hops;
     if (direct()) {
       hops = takenBy == peers.selfId() ? Packet.Work.NO_WAY : 1;
@@ -135,7 +133,7 @@ public final class ReportRelay {
     Asker asker =
         askers.merge(
             node, new Asker(nowMs, nowMs), (known, now) -> new Asker(known.sinceMs, nowMs));
-    return nowMs - asker.sinceMs >= TRIAL_MS;
+    return nowMs - asker.sinceMs >= LinkMonitor.LASTING_MS;
   }
 
   /** The nearest neighbours take turns, as a link may have failed too lately to be known. */

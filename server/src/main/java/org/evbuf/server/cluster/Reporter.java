@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -21,6 +22,7 @@ import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.NodeSnapshot;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RecentCounts.Count;
+import org.evbuf.protocol.RecentCounts.StageId;
 import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.Reply;
@@ -57,9 +59,6 @@ public final class Reporter {
 
   /** One stall or freeze stays in the gauges for up to two seconds of ticks. */
   private static final int SLOW_AFTER_TICKS = 3 * Ticks.PER_SECOND;
-
-  /** A longer gap between ticks is a freeze, during which the busy signal is not known. */
-  private static final int LONGEST_TICK_MS = 1_000;
 
   private record KnownOwner(long id, long sinceMs) {}
 
@@ -135,7 +134,7 @@ public final class Reporter {
     long nowMs = clockMs.getAsLong();
     long stepMs = nowMs - tickedMs;
     tickedMs = nowMs;
-    if (stepMs > 0 && stepMs <= LONGEST_TICK_MS) {
+    if (stepMs > 0 && stepMs <= BusyGossip.MAX_STEP_MS) {
       seenBusy = seenBusy.plus(gossip.signal().cause(), stepMs);
       doubtedMs += gossip.doubtful() ? stepMs : 0;
       awakeMs += stepMs;
@@ -147,7 +146,13 @@ public final class Reporter {
     slowTicks = slow ? Math.min(slowTicks + 1, SLOW_AFTER_TICKS) : 0;
     lastFragmentMs = stats.putFragments == seenFragments ? lastFragmentMs : nowMs;
     seenFragments = stats.putFragments;
-    history.tick(nowMs, this::totals);
+    history.tick(nowMs, this::totals, this::takePassages);
+  }
+
+  private Map<StageId, long[]> takePassages() {
+    Map<StageId, long[]> passages = new LinkedHashMap<>();
+    replicas.ownerStates().forEach(owner -> owner.survey.movePassagesTo(passages));
+    return passages;
   }
 
   private long[] totals() {
@@ -219,7 +224,8 @@ public final class Reporter {
         forgotten(),
         new NodeReport.Kin(store.log().erased(), settings.nextOnServer(), settings.boot().get()),
         replicas.dropped.counts(),
-        release.get());
+        release.get(),
+        new NodeReport.Flow(stats.heldInReadoutsBytes, stats.shedFragments));
   }
 
   private List<LoggedRun> forgotten() {

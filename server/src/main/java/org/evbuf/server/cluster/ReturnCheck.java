@@ -11,6 +11,7 @@ import org.evbuf.server.peer.PeerLinks;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.support.Cadence;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>One node that has not been away can speak for all. Otherwise it waits for every node and seed
  * that doesn't refuse the link. The wait has a bound, since a silent survivor looks just like a
- * minority that has died. journal/salvage-fence.md has the proof.
+ * minority that has died. journal/decisions/salvage-fence.md has the proof.
  */
 public final class ReturnCheck {
   private static final Logger LOG = LoggerFactory.getLogger(ReturnCheck.class);
@@ -30,8 +31,6 @@ public final class ReturnCheck {
 
   /** With an election, this still fits a call's default deadline. */
   private static final long PATIENCE_MS = 3_000;
-
-  private static final long ROUND_MS = 100;
 
   /** The first round nearly always settles it, so a large cluster is spared the links. */
   private static final int MORE_EACH_ROUND = 8;
@@ -44,6 +43,7 @@ public final class ReturnCheck {
   private final Replicas replicas;
 
   private final Set<String> answered = new HashSet<>();
+  private final Cadence rounds = new Cadence(Cadence.RESEND_MS);
   private List<String> roll = List.of();
   private boolean open;
   private long clientsLineage;
@@ -52,7 +52,7 @@ public final class ReturnCheck {
   private boolean vouchedFor;
   private long newestVersion;
   private long beganMs;
-  private long nextRoundMs;
+
   private long patientUntilMs;
   private long awakeMs;
   private long heardMs;
@@ -140,7 +140,7 @@ public final class ReturnCheck {
     vouchedFor = false;
     newestVersion = 0;
     beganMs = clockMs.getAsLong();
-    nextRoundMs = beganMs;
+    rounds.hasten();
     patientUntilMs = Long.MAX_VALUE;
   }
 
@@ -151,8 +151,7 @@ public final class ReturnCheck {
     long nowMs = clockMs.getAsLong();
     endIfSettled();
     open &= nowMs < patientUntilMs;
-    if (open && nowMs >= nextRoundMs) {
-      nextRoundMs = nowMs + ROUND_MS;
+    if (open && rounds.take(nowMs)) {
       called = Math.min(roll.size(), called + (vouchedFor ? 0 : MORE_EACH_ROUND));
       if (vouchedFor || called == roll.size()) {
         patientUntilMs = Math.min(patientUntilMs, nowMs + PATIENCE_MS);

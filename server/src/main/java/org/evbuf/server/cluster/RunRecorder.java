@@ -27,10 +27,11 @@ import org.evbuf.server.support.Refusals;
  * Commits busy time, clients' reports and runs' spacings to the controller's {@link RunSummaries}.
  */
 public final class RunRecorder {
-  /** So closely the start of an outage is known, while events come or the signal is up. */
-  private static final int SAVE_MS = 1000;
 
-  /** The same while an open run is idle. It is long enough for groups to quiesce. */
+  /**
+   * So closely the start of an outage is known while an open run is idle, which lets groups
+   * quiesce. While events come or the signal is up, it is saved at every beat of the reports.
+   */
   private static final int IDLE_SAVE_MS = 10_000;
 
   /** However many clients report, the controller's log takes only so many updates. */
@@ -76,7 +77,7 @@ public final class RunRecorder {
         waiting.remove().caller.accept(Refusals.CHANGING_OWNER);
       }
     } else if (waiting.isEmpty()
-        ? sinceMs >= SAVE_MS && isDue(replica.records(), reports, sinceMs)
+        ? sinceMs >= ControllerClient.REPORT_MS && isDue(replica.records(), reports, sinceMs)
         : sinceMs >= GATHER_MS) {
       update(replica, reports.get());
     }
@@ -91,7 +92,7 @@ public final class RunRecorder {
     if (!gossip.busyTime().equals(records.summaries().busyTime())) {
       return true;
     }
-    if (Math.abs(clockMs.getAsLong() - surveyedMs) < SAVE_MS) {
+    if (Math.abs(clockMs.getAsLong() - surveyedMs) < ControllerClient.REPORT_MS) {
       return false;
     }
     surveyedMs = clockMs.getAsLong();

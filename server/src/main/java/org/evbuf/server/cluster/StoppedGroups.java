@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.server.controller.Uptime;
 import org.evbuf.server.peer.Distances;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replica;
@@ -21,8 +22,6 @@ import org.evbuf.server.replica.Replica;
  * <p>A failover or a handover changes no distance, so a healthy cluster seldom has news.
  */
 final class StoppedGroups {
-  /** A group is stopped once it has had no owner for this long. */
-  private static final int STOPPED_MS = 3000;
 
   private record Heard(Distances distances, long atMs) {}
 
@@ -89,8 +88,9 @@ final class StoppedGroups {
         outdated |= ownedMs.put(replica.group, nowMs) == null;
       }
     }
-    outdated |= ownedMs.values().removeIf(atMs -> nowMs - atMs >= STOPPED_MS);
-    outdated |= heard.values().removeIf(last -> nowMs - last.atMs >= STOPPED_MS + heartbeatMs);
+    outdated |= ownedMs.values().removeIf(atMs -> nowMs - atMs >= Uptime.LEAST_OUTAGE_MS);
+    outdated |=
+        heard.values().removeIf(last -> nowMs - last.atMs >= Uptime.LEAST_OUTAGE_MS + heartbeatMs);
     if (!outdated) {
       return false;
     }

@@ -25,6 +25,7 @@ import org.evbuf.server.raft.Generation;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
+import org.evbuf.server.support.Cadence;
 import org.evbuf.server.support.Refusals;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,11 +40,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Succession {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
-
-  /** A node that has just started gives the group's other members this long to be heard. */
-  private static final long LISTEN_MS = 2_000;
-
-  private static final long RESEND_MS = 100;
 
   /** How long an order waits for the controller to name the heir. */
   private static final long PATIENCE_MS = 3_000;
@@ -66,7 +62,7 @@ public final class Succession {
   private final long startMs;
   private final Map<Integer, Long> askingSinceMs = new HashMap<>();
   private final Map<Integer, Order> orders = new TreeMap<>();
-  private long nextResendMs;
+  private final Cadence resends = new Cadence(Cadence.RESEND_MS);
 
   /** A salvage under way. */
   private final class Order {
@@ -161,7 +157,7 @@ public final class Succession {
       List<Long> survivors =
           Stream.concat(Stream.of(peers.selfId()), request.holders().stream()).distinct().toList();
       replace(group, new Order(nextGeneration(group), survivors, caller));
-      nextResendMs = 0;
+      resends.hasten();
     }
   }
 
@@ -186,7 +182,7 @@ public final class Succession {
                 && !replica.rollbackGuard().diverged(voter);
     boolean electable = members.voters().contains(peers.selfId()) && members.isQuorum(votes);
     boolean diverged = replica.rollbackGuard().trust() == NodeReport.Trust.DIVERGED;
-    if (replica.installing() || clockMs.getAsLong() - startMs < LISTEN_MS) {
+    if (replica.installing() || clockMs.getAsLong() - startMs < PeerTable.LISTEN_MS) {
       return Refusals.STARTING;
     } else if (replica.blank()
         && members.voters().stream().filter(peers::live).anyMatch(votes::test)) {
@@ -214,7 +210,7 @@ public final class Succession {
     members
         .voters()
         .forEach(voter -> peers.send(voter, new PeerMessage.WantMap(cachedMap.map().version())));
-    askingSinceMs.values().removeIf(sinceMs -> nowMs - sinceMs > LISTEN_MS);
+    askingSinceMs.values().removeIf(sinceMs -> nowMs - sinceMs > PeerTable.LISTEN_MS);
     return nowMs - askingSinceMs.computeIfAbsent(group, first -> nowMs) >= PeerTable.LIVE_MS;
   }
 
@@ -237,10 +233,7 @@ public final class Succession {
   }
 
   public void tick() {
-    boolean resend = !orders.isEmpty() && clockMs.getAsLong() >= nextResendMs;
-    if (resend) {
-      nextResendMs = clockMs.getAsLong() + RESEND_MS;
-    }
+    boolean resend = !orders.isEmpty() && resends.take(clockMs.getAsLong());
     orders.entrySet().removeIf(each -> advance(each.getKey(), each.getValue(), resend));
   }
 

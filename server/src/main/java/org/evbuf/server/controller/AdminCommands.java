@@ -187,7 +187,7 @@ public final class AdminCommands {
         return invalid("run " + run + " is already open, with other names or labels");
       }
       RunSettings chosen = old.settings();
-      return withoutCloses(chosen)
+      return LastEvents.withoutCloses(chosen)
               .equals(
                   settings
                       .withDefaultWidth(chosen.rangeWidth())
@@ -333,11 +333,6 @@ public final class AdminCommands {
                     replica.group() == group.id() && replica.trust() != NodeReport.Trust.FULL);
   }
 
-  /** As a run is opened, and as the map packs closed runs, whose blocks are all closed anyway. */
-  private static RunSettings withoutCloses(RunSettings settings) {
-    return settings.withEndings(List.of()).withBlockSize(settings.blocks().size());
-  }
-
   private Reply closeBlock(RunRecord run, long block) {
     Blocks blocks = run.settings().blocks();
     Optional<String> problem = blocks.problemWith(run.run(), block);
@@ -349,7 +344,7 @@ public final class AdminCommands {
         : revise(
             MapLimit.CHANGES,
             run,
-            run.settings().withBlocks(blocks.closedThrough(block)),
+            LastEvents.closingBlocks(map, run.settings(), block),
             State.OPEN,
             run.leftOut());
   }
@@ -363,7 +358,10 @@ public final class AdminCommands {
     if (problem.isPresent()) {
       return invalid(problem.get());
     } else if (run.state() != State.OPEN || ending.block().filter(blocks::isClosed).isPresent()) {
-      return new Reply.Run(run);
+      return begun != null && LastEvents.contradicts(ending, begun, settings)
+          ? invalid(
+              "in run %d, %s, which can't be changed".formatted(run.run(), begun.afterItsClose()))
+          : new Reply.Run(run);
     } else if (begun != null && begun.lastEvent() != ending.lastEvent()) {
       return invalid(
           "in run %d, %s. A repeat must name the same last event, or likewise none"
@@ -372,7 +370,7 @@ public final class AdminCommands {
       return new Reply.Run(run);
     }
     RunSettings changed = settings.ending(ending);
-    if (changed.endings().stream().flatMap(each -> each.block().stream()).count()
+    if (changed.openEndings().stream().flatMap(each -> each.block().stream()).count()
         > Ending.MOST_BLOCKS) {
       return invalid(
           "%d blocks of run %d are ending, which is the most. Give shorter waits, or larger blocks"
@@ -397,7 +395,12 @@ public final class AdminCommands {
 
   private Reply close(RunRecord run) {
     if (run.state() == State.OPEN) {
-      revise(MapLimit.CLOSES, run, withoutCloses(run.settings()), State.CLOSING, run.leftOut());
+      revise(
+          MapLimit.CLOSES,
+          run,
+          LastEvents.closingRun(map, run.settings()),
+          State.CLOSING,
+          run.leftOut());
     }
     return run.state() == State.CLOSED
         ? new Reply.Run(run)

@@ -32,7 +32,6 @@ import org.jspecify.annotations.Nullable;
  * too.
  */
 final class Assignment {
-  private static final int MAX_GROUPS_PER_EDIT = 256;
 
   /** Groups {@code first} to {@code last}. */
   record Tier(int first, int last) {
@@ -155,7 +154,7 @@ final class Assignment {
 
   /** Whether the edit has room for another group. */
   boolean hasRoom() {
-    return changed.size() < MAX_GROUPS_PER_EDIT;
+    return changed.size() < Planner.MAX_RECORDS_PER_EDIT;
   }
 
   Load loadOf(long node) {

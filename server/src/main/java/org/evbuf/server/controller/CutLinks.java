@@ -4,14 +4,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongPredicate;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.server.peer.LinkMonitor;
 
 /** The links that have failed between two nodes that both work, as far as their reports show. */
 final class CutLinks {
-  /** Its neighbours have dialled a node that has come back by then. */
-  private static final long LASTING_MS = 5_000;
-
-  /** Nodes that share no group don't test their link, so it is tried again after this. */
-  private static final long REMEMBERED_MS = 60_000;
 
   private record Link(long from, long to) {}
 
@@ -25,8 +21,9 @@ final class CutLinks {
       if (works.test(node)) {
         long sinceMs = before.getOrDefault(node, nowMs);
         now.put(node, sinceMs);
-        if (nowMs - sinceMs >= LASTING_MS) {
-          cutUntilMs.put(new Link(report.id(), node), nowMs + REMEMBERED_MS);
+        if (nowMs - sinceMs >= LinkMonitor.LASTING_MS) {
+          // Nodes that share no group don't test their link, so it must be tried again.
+          cutUntilMs.put(new Link(report.id(), node), nowMs + LinkMonitor.FORGIVE_MS);
         }
       }
     }

@@ -39,7 +39,7 @@ public final class EndingWaits {
     List<Request.ToController> closes = new ArrayList<>();
     for (RunRecord run : endingRuns) {
       // A close takes in the earlier blocks, so it waits for theirs.
-      run.settings().endings().stream()
+      run.openEndings().stream()
           .takeWhile(ending -> isOver(run.run(), ending))
           .forEach(ending -> closes.add(closeOf(run.run(), ending)));
     }
@@ -60,14 +60,11 @@ public final class EndingWaits {
   private void follow(ClusterMap map) {
     mapVersion = map.version();
     endingRuns =
-        map.runTable().unclosed().stream()
-            .filter(run -> run.state() == RunRecord.State.OPEN)
-            .filter(run -> !run.settings().endings().isEmpty())
-            .toList();
+        map.runTable().unclosed().stream().filter(run -> !run.openEndings().isEmpty()).toList();
     Map<Scope, Long> before = leftMs;
     leftMs = new HashMap<>();
     for (RunRecord run : endingRuns) {
-      for (Ending ending : run.settings().endings()) {
+      for (Ending ending : run.openEndings()) {
         Scope scope = new Scope(run.run(), ending.block());
         leftMs.put(scope, before.getOrDefault(scope, (long) ending.waitMs()));
       }

@@ -23,6 +23,7 @@ import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
 import org.evbuf.server.store.Segments;
 import org.evbuf.server.store.StateMachine;
+import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -266,6 +267,7 @@ public final class MapMachine extends Item implements StateMachine {
     while (recentEdits.size() > maxEdits || recentBytes > maxBytes) {
       recentBytes -= recentEdits.remove(0).length;
     }
+    Invariant.check(recentEdits.isEmpty() == (recentBytes == 0), "recent edits are miscounted");
   }
 
   @Override

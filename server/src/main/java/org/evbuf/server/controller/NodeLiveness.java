@@ -21,7 +21,7 @@ public final class NodeLiveness {
   private static final long DEAD_MS = 10_000;
 
   /** Nodes report once a second, so one that has missed three reports is not relied on. */
-  static final long QUIET_MS = 3_000;
+  public static final long QUIET_MS = 3_000;
 
   /** The nodes of a server that starts are heard within this long of each other. */
   private static final long ARRIVING_MS = 30_000;

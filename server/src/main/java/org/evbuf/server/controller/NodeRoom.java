@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.BitSet;
 import java.util.List;
+import org.evbuf.protocol.BusySignal;
 import org.evbuf.protocol.NodeReport;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * that can be done without. Repairs and drains go on, and new events then wait for them.
  */
 final class NodeRoom {
-  /** The busy signal rises here. */
-  private static final int BUSY_PERMILLE = 900;
 
   /** A learner may get no further than this, so it is no use waiting for more. */
   private static final int STUCK_PERMILLE = 950;
@@ -52,7 +51,7 @@ final class NodeRoom {
   }
 
   boolean ample() {
-    return fillPermille < BUSY_PERMILLE - MARGIN_PERMILLE;
+    return fillPermille < BusySignal.RISE_PERMILLE - MARGIN_PERMILLE;
   }
 
   /** How many of these replicas its fill doesn't show in full. A move may outrun a report. */
@@ -90,6 +89,6 @@ final class NodeRoom {
   }
 
   private static int limitFor(NodeRoom giver) {
-    return Math.max(BUSY_PERMILLE, Math.min(giver.fillPermille, STUCK_PERMILLE));
+    return Math.max(BusySignal.RISE_PERMILLE, Math.min(giver.fillPermille, STUCK_PERMILLE));
   }
 }

@@ -25,7 +25,8 @@ import org.evbuf.server.raft.Generation;
  * balance.
  */
 public final class Planner {
-  private static final int MAX_RECORDS_PER_EDIT = 256;
+  /** Of one kind. What is left over is reported or told again. */
+  static final int MAX_RECORDS_PER_EDIT = 256;
 
   /** An edit must fit a log entry, and a run's record can be large. */
   public static final int MAX_RUN_BYTES_PER_EDIT = 16 << 10;
@@ -175,7 +176,12 @@ public final class Planner {
             && bytes < MAX_RUN_BYTES_PER_EDIT) {
           bytes += RECORD.size(run);
           edit.runs()
-              .add(run.with(run.settings(), RunRecord.State.CLOSED, run.revision(), run.leftOut()));
+              .add(
+                  run.with(
+                      LastEvents.closedRun(run.settings()),
+                      RunRecord.State.CLOSED,
+                      run.revision(),
+                      run.leftOut()));
         }
       }
     }

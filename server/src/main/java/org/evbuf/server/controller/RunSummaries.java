@@ -32,6 +32,7 @@ import org.evbuf.protocol.wire.Packed;
 import org.evbuf.protocol.wire.Tag;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
+import org.evbuf.server.support.Invariant;
 
 /**
  * Each run's start, stop, busy time, refusals, spacing and unclosed writers: the part of the
@@ -520,6 +521,12 @@ public final class RunSummaries {
     runBytes += run.snapshotBytes() - (before == null ? 0 : before.run.snapshotBytes());
     RunItem item = runs.computeIfAbsent(run.run, any -> new RunItem(run));
     item.run = run;
+    // Only as their number doubles, since it encodes them all.
+    if (before == null && Integer.bitCount(runs.size()) == 1) {
+      Invariant.check(
+          runBytes == runs.values().stream().mapToLong(each -> each.run.snapshotBytes()).sum(),
+          "runs' summaries are miscounted");
+    }
     if (run.spacing.events() >= LONG_RUN_EVENTS
         || run.spacing.bytes() >= RangeWidth.MAX_RANGE_BYTES) {
       longRuns.put(run.run, run);

@@ -1,5 +1,6 @@
 package org.evbuf.server.controller;
 
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.evbuf.protocol.ClusterMap;
@@ -7,8 +8,6 @@ import org.evbuf.protocol.MapEdit;
 
 /** The heirs and shut-out nodes that the controller has been told of since its last plan. */
 public final class SalvageNews {
-  /** Their senders repeat the rest. */
-  private static final int MOST_PER_EDIT = 64;
 
   private final Map<Integer, ClusterMap.Heir> heirs = new TreeMap<>();
   private final Map<Long, String> shutOut = new TreeMap<>();
@@ -27,7 +26,7 @@ public final class SalvageNews {
         .filter(each -> each.getKey() < map.groups().size())
         .filter(
             each -> each.getValue().generation() > map.groups().get(each.getKey()).lastGeneration())
-        .limit(MOST_PER_EDIT)
+        .limit(roomBeside(edit.groups()))
         .forEach(
             each -> edit.groups().add(map.groups().get(each.getKey()).withHeir(each.getValue())));
     shutOut.entrySet().stream()
@@ -36,9 +35,13 @@ public final class SalvageNews {
                 map.node(each.getKey())
                     .orElse(new ClusterMap.Node(each.getKey(), each.getValue(), "", false)))
         .filter(node -> !node.lost())
-        .limit(MOST_PER_EDIT)
+        .limit(roomBeside(edit.nodes()))
         .forEach(node -> edit.nodes().add(node.shutOut()));
     heirs.clear();
     shutOut.clear();
+  }
+
+  private static int roomBeside(List<?> records) {
+    return Math.max(0, Planner.MAX_RECORDS_PER_EDIT - records.size());
   }
 }

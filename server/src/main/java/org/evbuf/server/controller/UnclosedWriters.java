@@ -8,6 +8,7 @@ import java.util.function.LongConsumer;
 import org.evbuf.protocol.RunSummary.UnclosedWriter;
 import org.evbuf.protocol.WriterNews;
 import org.evbuf.protocol.wire.Codec;
+import org.evbuf.server.support.Invariant;
 
 /**
  * The latest writers, of all runs, whose connections ended without a close. It also knows the
@@ -108,5 +109,8 @@ public final class UnclosedWriters {
   private void remove(Map<Long, Ended> writers, long writer) {
     Ended gone = writers.remove(writer);
     encodedBytes -= gone == null ? 0 : ENDED.size(gone);
+    Invariant.check(
+        encodedBytes >= 0 && (encodedBytes == 0) == (listed.isEmpty() && connected.isEmpty()),
+        "unclosed writers are miscounted");
   }
 }

@@ -16,8 +16,11 @@ import org.evbuf.protocol.wire.FormerComponents;
 public record Uptime(long clusterMs, long ownerMs, boolean inDoubt, List<Boot> boots) {
   static final Uptime UNKNOWN = new Uptime(0, 0);
 
-  /** As with groups that lack an owner, a shorter gap is no stop. */
-  private static final int LEAST_OUTAGE_MS = 3000;
+  /**
+   * A shorter time without a running node, or without a group's owner, is no stop. Entries are
+   * applied by it, so a change needs a new level.
+   */
+  public static final int LEAST_OUTAGE_MS = 3000;
 
   /** The clocks as they were when all time before had been accounted for. Stored. */
   public record Settled(long nowMs, long clusterMs, long busyMs, List<Boot> boots) {}

@@ -16,6 +16,7 @@ import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.net.Link;
+import org.evbuf.server.cluster.ControllerClient;
 import org.evbuf.server.controller.GroupLosses;
 import org.evbuf.server.controller.NeededDisks;
 import org.evbuf.server.inspect.StoredGroups;
@@ -27,8 +28,8 @@ import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.raft.Generation;
 import org.evbuf.server.replica.RecoveredState;
 import org.evbuf.server.store.Store;
+import org.evbuf.server.support.Cadence;
 import org.evbuf.server.support.Refusals;
-import org.evbuf.server.support.Ticks;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,8 +41,6 @@ import org.slf4j.LoggerFactory;
  */
 final class UntrustedNode implements NodeState {
   private static final Logger LOG = LoggerFactory.getLogger(UntrustedNode.class);
-  private static final int ASK_TICKS = 8;
-  private static final int REMINDER_TICKS = Ticks.PER_SECOND;
   private static final String UNTRUSTED =
       "the node's disk can't be trusted; it rejoins empty once its groups have a majority without it";
 
@@ -62,7 +61,9 @@ final class UntrustedNode implements NodeState {
   private final ClusterMap map;
   private final StoredGroups stored;
   private final List<String> addresses;
-  private long ticks;
+  private final Cadence asking = new Cadence(ControllerClient.SEARCH_MS);
+  private final Cadence reminding = new Cadence(ControllerClient.REPORT_MS);
+
   private boolean mayRejoin;
   private boolean keepsEvents;
   private Optional<GroupLosses> keptFor = Optional.empty();
@@ -206,21 +207,23 @@ final class UntrustedNode implements NodeState {
 
   @Override
   public void tick(long number) {
-    if (ticks % ASK_TICKS == 0 && !declaredLost && !addresses.isEmpty()) {
-      send(
-          addresses.get(environment.random().nextInt(addresses.size())),
+    if (!declaredLost && asking.takeTick()) {
+      sendToAny(
           new PeerMessage.AskToRejoin(
               self.id(),
               self.address(),
               stored.isListed() ? List.copyOf(stored.groups()) : NeededDisks.ANY_GROUP,
               0));
-    } else if (ticks % REMINDER_TICKS == 0 && shutOut && !addresses.isEmpty()) {
+    } else if (shutOut && reminding.takeTick()) {
       // The salvaged map may lack this node, and the status can name it only once it is there.
-      send(
-          addresses.get((int) (ticks / REMINDER_TICKS % addresses.size())),
-          new PeerMessage.ShutOut(self.id(), self.address()));
+      sendToAny(new PeerMessage.ShutOut(self.id(), self.address()));
     }
-    ticks++;
+  }
+
+  private void sendToAny(PeerMessage message) {
+    if (!addresses.isEmpty()) {
+      send(addresses.get(environment.random().nextInt(addresses.size())), message);
+    }
   }
 
   private void send(String address, PeerMessage message) {

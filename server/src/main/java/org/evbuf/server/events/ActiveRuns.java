@@ -5,7 +5,10 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeSet;
+import org.evbuf.protocol.Queue;
+import org.evbuf.server.events.QueueHeads.Head;
 import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
@@ -21,19 +24,25 @@ final class ActiveRuns {
     private final long[] figures;
     private final Footprint footprint;
     private final long timerMs;
+    private final @Nullable Head firstReady;
+    private final @Nullable Head firstKept;
 
     private Counted(Run run) {
       this.run = run;
       figures = RunFigure.allOf(run);
       footprint = Footprint.of(run);
       timerMs = run.nextTimerMs();
+      firstReady = Head.of(run, Queue.READY);
+      firstKept = Head.of(run, Queue.KEPT);
     }
 
     private boolean isCurrent() {
       Counted now = new Counted(run);
       return Arrays.equals(figures, now.figures)
           && footprint.equals(now.footprint)
-          && timerMs == now.timerMs;
+          && timerMs == now.timerMs
+          && Objects.equals(firstReady, now.firstReady)
+          && Objects.equals(firstKept, now.firstKept);
     }
   }
 
@@ -52,6 +61,8 @@ final class ActiveRuns {
           Comparator.<Counted>comparingLong(each -> each.timerMs)
               .thenComparingLong(each -> each.run.number));
   private int checked;
+  private final QueueHeads readyHeads = new QueueHeads();
+  private final QueueHeads keptHeads = new QueueHeads();
 
   void add(Run run) {
     all.add(run);
@@ -76,6 +87,8 @@ final class ActiveRuns {
       run.counted = null;
       uncounted.add(run);
       byTimer.remove(counted);
+      readyHeads.remove(counted.firstReady);
+      keptHeads.remove(counted.firstKept);
       addToTotals(counted, -1);
     }
   }
@@ -139,18 +152,34 @@ final class ActiveRuns {
   /** Checks what one run was counted as, each in its turn. */
   void checkNext() {
     checked = checked + 1 < all.size() ? checked + 1 : 0;
-    Counted counted = all.isEmpty() ? null : all.get(checked).counted;
+    if (all.isEmpty()) {
+      return;
+    }
+    Run run = all.get(checked);
+    Counted counted = run.counted;
     Invariant.check(
         counted == null || counted.isCurrent(), "a run has changed without being counted again");
+    Invariant.check(
+        Math.min(run.fillingBytes, run.keptBytes) >= 0
+            && run.fillingBytes + run.keptBytes <= run.payloadBytes
+            && (run.events.heldCount() > 0 || run.payloadBytes == 0),
+        "a run's payloads are miscounted");
+  }
+
+  /** Of the runs that {@link #countAllButOne} has counted. */
+  QueueHeads headsIn(Queue queue) {
+    return queue == Queue.KEPT ? keptHeads : readyHeads;
   }
 
   /** Returns the run that is left out, if any. */
-  private @Nullable Run countAllButOne() {
+  @Nullable Run countAllButOne() {
     if (uncounted.size() > 1) {
       for (Run run : uncounted) {
         if (!run.equals(changedLast)) {
           run.counted = new Counted(run);
           byTimer.add(run.counted);
+          readyHeads.add(run.counted.firstReady);
+          keptHeads.add(run.counted.firstKept);
           addToTotals(run.counted, 1);
         }
       }

@@ -25,8 +25,6 @@ public final class BlockRetention {
   /** The least that is left of that, however fast ledgers fill the buffer. */
   static final int CROWDED_KEPT_MS = 60_000;
 
-  private static final int CROWDED_PERMILLE = 750;
-
   /** In a crowded node, each look takes one part in so many of the ledgers. */
   private static final int CROWDED_PARTS = 4;
 
@@ -105,7 +103,7 @@ public final class BlockRetention {
     long excessBytes = index.blocks.excessBytes();
     if (excessBytes > 0 && Math.abs(nowMs - lookedMs) >= LOOK_MS) {
       lookedMs = nowMs;
-      if (crowded && fillPermille >= CROWDED_PERMILLE) {
+      if (crowded && fillPermille >= RetryWindow.CROWDED_PERMILLE) {
         addForgets(nowMs - CROWDED_KEPT_MS, excessBytes / CROWDED_PARTS, commands);
       } else {
         addForgets(nowMs - KEPT_MS, excessBytes, commands);

@@ -14,9 +14,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.BlockShare;
+import org.evbuf.protocol.BlockShare.Tail;
+import org.evbuf.protocol.Blocks;
+import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.EventSpans;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.Item;
@@ -100,19 +104,60 @@ final class BlockTallies extends Item {
   /** Call it while the event still has its streams. */
   void onGoing(Event event, BlockTally.Fate fate) {
     Run run = event.run;
-    if (!run.blocks().exist()) {
+    if (run.blocks().exist()) {
+      change(run, run.blocks().of(event.number), (tally, names) -> tally.add(event, fate, names));
+    }
+  }
+
+  /**
+   * Takes the last events of the blocks that a run's new config closes into their tallies, which
+   * last as long as their ledgers must. The run keeps only the endings that are under way.
+   */
+  void takeLastEvents(Run run, Blocks closedBefore) {
+    RunConfig config = run.config();
+    if (!keepsTails() || config.settings().endings().isEmpty()) {
       return;
     }
+    Blocks blocks = config.settings().blocks();
+    List<Ending> open = config.closed() ? List.of() : config.settings().openEndings();
+    for (Ending ending : config.settings().endings()) {
+      long block = ending.block().orElse(0L);
+      if (ending.block().isPresent()
+          && ending.hasLastEvent()
+          && !open.contains(ending)
+          && !closedBefore.isClosed(block)
+          && remembers(run, block)
+          && config.mayHoldAny(blocks.firstEvent(block), blocks.lastEvent(block))) {
+        long after = blocks.lastEvent(block) - ending.lastEvent();
+        change(run, block, (tally, names) -> tally.tail = new Tail(after, tally.tail.afterBegun()));
+      }
+    }
+    run.setConfig(config.withSettings(config.settings().withEndings(open)));
+  }
+
+  private boolean keepsTails() {
+    return index.counters.level >= Ending.KEPT_FROM_LEVEL;
+  }
+
+  private BlockTally empty(Run run, long block) {
+    BlockTally tally = new BlockTally(run.number, block);
+    if (keepsTails()) {
+      tally.tail = new Tail(0, run.blocks().size());
+    }
+    return tally;
+  }
+
+  /** The change is also given the run's {@link OfRun#spanStreams}, and may add to them. */
+  private void change(Run run, long block, BiConsumer<BlockTally, List<String>> change) {
     OfRun tallies = byRun.get(run.number);
     if (tallies == null) {
       tallies = new OfRun();
       byRun.put(run.number, tallies);
       onRunsChanged();
     }
-    long block = run.blocks().of(event.number);
     BlockTally tally = tallies.byBlock.get(block);
     if (tally == null) {
-      tally = new BlockTally(run.number, block);
+      tally = empty(run, block);
       tallies.byBlock.put(block, tally);
       tallies.unfinished.add(block);
     } else {
@@ -120,7 +165,7 @@ final class BlockTallies extends Item {
     }
     index.snapshot.touch(tally);
     int names = tallies.spanStreams.size();
-    tally.add(event, fate, tallies.spanStreams);
+    change.accept(tally, tallies.spanStreams);
     count(tally, 1);
     if (tallies.spanStreams.size() > names) {
       onRunsChanged();
@@ -144,11 +189,11 @@ final class BlockTallies extends Item {
 
   /** The group's share of a block's counts, unless it has been forgotten. */
   Optional<BlockLedger> ledger(Run run, long block) {
-    OfRun tallies = byRun.get(run.number);
-    if (tallies == null ? run.ended() > 0 : tallies.forgot(block)) {
+    if (!remembers(run, block)) {
       return Optional.empty();
     }
 
+    OfRun tallies = byRun.get(run.number);
     long first = run.blocks().firstEvent(block);
     long last = run.blocks().lastEvent(block);
     List<Event> held = run.events.held(first, last).stream().toList();
@@ -160,17 +205,26 @@ final class BlockTallies extends Item {
             tallyOf(run, block).counts(held, tallies == null ? List.of() : tallies.spanStreams)));
   }
 
+  private boolean remembers(Run run, long block) {
+    OfRun tallies = byRun.get(run.number);
+    return tallies == null ? run.ended() == 0 : !tallies.forgot(block);
+  }
+
   /** Adds the lists of events to a {@link #ledger}. */
   BlockShare withEvents(Run run, BlockLedger ledger) {
     BlockTally tally = tallyOf(run, run.blocks().of(ledger.span().first()));
     List<Event> held =
         run.events.held(ledger.span().first(), ledger.span().last()).stream().toList();
-    return new BlockShare(ledger, tally.begun(run, held), tally.incomplete(run, held));
+    Tail tail = tally.tail;
+    for (Event event : held) {
+      tail = BlockTally.passing(tail, event);
+    }
+    return new BlockShare(ledger, tally.begun(run, held), tally.incomplete(run, held), tail);
   }
 
   private BlockTally tallyOf(Run run, long block) {
     OfRun tallies = byRun.get(run.number);
-    BlockTally none = new BlockTally(run.number, block);
+    BlockTally none = empty(run, block);
     return tallies == null ? none : tallies.byBlock.getOrDefault(block, none);
   }
 
@@ -360,7 +414,9 @@ final class BlockTallies extends Item {
   }
 
   Item read(ItemKind kind, ByteBuf in) {
-    if (kind == ItemKind.PACKED_TALLY || kind == ItemKind.BLOCK_TALLY) {
+    if (kind == ItemKind.TALLY_WITH_TAIL
+        || kind == ItemKind.PACKED_TALLY
+        || kind == ItemKind.BLOCK_TALLY) {
       BlockTally tally = BlockTally.read(kind, in);
       unlinked.add(tally);
       return tally;

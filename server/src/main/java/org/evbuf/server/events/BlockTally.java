@@ -9,13 +9,16 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.evbuf.protocol.BlockCounts;
 import org.evbuf.protocol.BlockShare;
+import org.evbuf.protocol.BlockShare.Tail;
+import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.Item;
 
 /**
  * What a group remembers of the events of one block that have gone. In a checkpoint it grows only
- * as an event goes, which frees more, so it needs no room in a full buffer.
+ * as an event goes, which frees more, so it needs no room in a full buffer. Only a close at a last
+ * event begins an empty one.
  */
 final class BlockTally extends Item {
   enum Fate {
@@ -34,6 +37,9 @@ final class BlockTally extends Item {
 
   /** The log time at which all groups were known to have finished the block. */
   long finalMs = NOT_FINAL;
+
+  /** As far as these events go. It stays unknown once one has gone before its level. */
+  Tail tail = Tail.UNKNOWN;
 
   private long deleted;
   private long archived;
@@ -56,6 +62,7 @@ final class BlockTally extends Item {
   }
 
   void add(Event event, Fate fate, List<String> spanStreams) {
+    tail = passing(tail, event);
     int share = event.run.config().isGuest(event.number) ? 1 : 0;
     begunNumbers[share] = begunNumbers[share].plus(event, any -> true);
     if (isIncomplete(event)) {
@@ -70,6 +77,17 @@ final class BlockTally extends Item {
         streams.add(event, spanStreams);
       }
     }
+  }
+
+  /** The tail, once this event has begun. */
+  static Tail passing(Tail tail, Event event) {
+    Blocks blocks = event.run.blocks();
+    long after = blocks.lastEvent(blocks.of(event.number)) - event.number;
+    return after < tail.afterBegun() ? new Tail(tail.afterLast(), after) : tail;
+  }
+
+  private boolean hasTail() {
+    return !tail.equals(Tail.UNKNOWN);
   }
 
   private static boolean isIncomplete(Event event) {
@@ -110,11 +128,12 @@ final class BlockTally extends Item {
   }
 
   int digest(List<String> spanStreams) {
-    return Objects.hash(run, block, finalMs, counts(List.of(), spanStreams));
+    return Objects.hash(run, block, finalMs, counts(List.of(), spanStreams))
+        + (hasTail() ? Objects.hash(tail.afterLast(), tail.afterBegun()) : 0);
   }
 
   int bytes() {
-    int bytes = 1 + 7 * Long.BYTES + streams.bytes();
+    int bytes = 1 + 7 * Long.BYTES + streams.bytes() + (hasTail() ? 2 * Long.BYTES : 0);
     for (int share = 0; share < begunNumbers.length; share++) {
       bytes += begunNumbers[share].bytes() + incompleteNumbers[share].bytes();
     }
@@ -127,7 +146,7 @@ final class BlockTally extends Item {
 
   @Override
   public void write(ByteBuf out) {
-    out.writeByte(ItemKind.PACKED_TALLY.ordinal())
+    out.writeByte((hasTail() ? ItemKind.TALLY_WITH_TAIL : ItemKind.PACKED_TALLY).ordinal())
         .writeLong(run)
         .writeLong(block)
         .writeLong(finalMs);
@@ -136,6 +155,9 @@ final class BlockTally extends Item {
     for (int share = 0; share < begunNumbers.length; share++) {
       begunNumbers[share].write(out);
       incompleteNumbers[share].write(out);
+    }
+    if (hasTail()) {
+      out.writeLong(tail.afterLast()).writeLong(tail.afterBegun());
     }
   }
 
@@ -155,6 +177,9 @@ final class BlockTally extends Item {
     for (int share = 0; share < tally.begunNumbers.length; share++) {
       tally.begunNumbers[share] = SlotNumbers.read(in);
       tally.incompleteNumbers[share] = SlotNumbers.read(in);
+    }
+    if (kind == ItemKind.TALLY_WITH_TAIL) {
+      tally.tail = new Tail(in.readLong(), in.readLong());
     }
     return tally;
   }

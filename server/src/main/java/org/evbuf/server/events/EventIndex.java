@@ -41,8 +41,8 @@ final class EventIndex {
   ClusterMap map = ClusterMap.NONE;
 
   final ResultRoom resultRoom = new ResultRoom(this);
-  final EventQueue ready = new EventQueue(Queue.READY, resultRoom, counters);
-  final EventQueue kept = new EventQueue(Queue.KEPT, resultRoom, counters);
+  final EventQueue ready = new EventQueue(Queue.READY, resultRoom, counters, active);
+  final EventQueue kept = new EventQueue(Queue.KEPT, resultRoom, counters, active);
   final EventList leased = new EventList();
 
   /** By {@link RecentCounts.Count}, until an owner's {@link RunSurvey} takes them. */
@@ -101,7 +101,8 @@ final class EventIndex {
   EventList listOf(Event event) {
     return switch (event.state) {
       case FILLING -> event.run.filling;
-      case WAITING -> waitingIn(event.queue()).joinedBy(event);
+      case WAITING ->
+          (event.isSetAside() ? event.run.aside : event.run.waiting).of(event.stage, event.type);
       case CLAIMED -> leased;
       case GONE -> event.run.gone;
     };
@@ -136,6 +137,7 @@ final class EventIndex {
   void moveOn(Event event, int wanted) {
     int stage = event.run.keptSpans.cover(event.number) ? Stages.ARCHIVE : wanted;
     advance(event, EventState.WAITING, stage);
+    event.run.countPassage(stage, RecentCounts.Passage.ENTERED);
     event.laterAttempts = 0;
     event.dueMs = 0;
     // Archivers are told who failed on the event. A later filter starts afresh.

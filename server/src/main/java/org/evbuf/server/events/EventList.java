@@ -130,6 +130,7 @@ final class EventList {
   }
 
   private void link(Event event, @Nullable Event previous, @Nullable Event next) {
+    event.run.onChange();
     event.list = this;
     event.previous = previous;
     event.next = next;
@@ -151,6 +152,7 @@ final class EventList {
     if (list == null) {
       return;
     }
+    event.run.onChange();
     if (list.milestones != null) {
       list.milestones.onLeaving(event);
     }

@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.FragmentTable;
@@ -425,6 +426,7 @@ public final class EventMachine implements StateMachine {
 
   private void setConfig(RunConfig config) {
     Run run = index.runs.get(config.run());
+    Blocks closedBefore = run == null ? Blocks.NONE : run.blocks();
     if (run == null) {
       index.salvage.onNewRun(group, config);
       run = index.runs.getOrAdd(config.run());
@@ -439,6 +441,7 @@ public final class EventMachine implements StateMachine {
       giveBack(run.number, event.number, event.token, Claims.Rules.CURRENT);
     }
     run.setConfig(config);
+    index.blocks.takeLastEvents(run, closedBefore);
     run.followMap(index.map, index.clockMs.getAsLong());
     index.active.onChange();
     index.snapshot.touch(run);

@@ -1,15 +1,15 @@
 package org.evbuf.server.events;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Stages;
+import org.evbuf.server.events.QueueHeads.Head;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,35 +20,13 @@ final class EventQueue {
   private final Queue queue;
   private final ResultRoom resultRoom;
   private final Counters counters;
+  private final ActiveRuns active;
 
-  /** Every run that has events waiting. Runs whose lists have emptied leave it now and then. */
-  private final List<Run> runs = new ArrayList<>();
-
-  private final Set<Run> listed = new HashSet<>();
-
-  /** How many were left when they last did. */
-  private int waitingRuns;
-
-  EventQueue(Queue queue, ResultRoom resultRoom, Counters counters) {
+  EventQueue(Queue queue, ResultRoom resultRoom, Counters counters, ActiveRuns active) {
     this.counters = counters;
     this.queue = queue;
     this.resultRoom = resultRoom;
-  }
-
-  /** The list that the event is about to join. */
-  EventList joinedBy(Event event) {
-    Run run = event.run;
-    EventList list = (event.isSetAside() ? run.aside : run.waiting).of(event.stage, event.type);
-    if (list.size == 0 && listed.add(run)) {
-      if (runs.size() >= 2 * waitingRuns) {
-        listed.removeIf(
-            other -> !other.equals(run) && other.waitingLists().allMatch(each -> each.size == 0));
-        runs.retainAll(listed);
-        waitingRuns = runs.size();
-      }
-      runs.add(run);
-    }
-    return list;
+    this.active = active;
   }
 
   /** Of the runs' first events, the one whose turn is first. */
@@ -67,16 +45,31 @@ final class EventQueue {
 
   private @Nullable Event earliest(
       Optional<Runs> wanted, Function<EventList, @Nullable Event> firstOf) {
-    Event oldest = null;
-    for (int i = 0; i < runs.size(); i++) {
-      Run run = runs.get(i);
-      int stage = offeredStage(run, wanted);
-      boolean aside = stage != Stages.NONE && offersAside(run, stage);
-      for (int type = 0; stage != Stages.NONE && type <= run.types.last(); type++) {
-        if (takesType(wanted, run, type)) {
-          oldest = earlier(oldest, run.waiting.ifAny(stage, type), firstOf);
-          oldest = earlier(oldest, aside ? run.aside.ifAny(stage, type) : null, firstOf);
+    Run changing = active.countAllButOne();
+    Event oldest = changing == null ? null : earlier(null, changing, wanted, firstOf);
+    for (NavigableSet<Head> heads : active.headsIn(queue).orders()) {
+      for (Head head : heads) {
+        if (oldest != null && goesBefore(oldest, head.event())) {
+          break;
         }
+        oldest = earlier(oldest, head.event().run, wanted, firstOf);
+      }
+    }
+    return oldest;
+  }
+
+  private @Nullable Event earlier(
+      @Nullable Event best,
+      Run run,
+      Optional<Runs> wanted,
+      Function<EventList, @Nullable Event> firstOf) {
+    Event oldest = best;
+    int stage = offeredStage(run, wanted);
+    boolean aside = stage != Stages.NONE && offersAside(run, stage);
+    for (int type = 0; stage != Stages.NONE && type <= run.types.last(); type++) {
+      if (takesType(wanted, run, type)) {
+        oldest = earlier(oldest, run.waiting.ifAny(stage, type), firstOf);
+        oldest = earlier(oldest, aside ? run.aside.ifAny(stage, type) : null, firstOf);
       }
     }
     return oldest;
@@ -93,8 +86,8 @@ final class EventQueue {
   /** Of the first events of all stages that give out claims, the one that has waited longest. */
   @Nullable Event oldest() {
     Event oldest = null;
-    for (int i = 0; i < runs.size(); i++) {
-      Event first = runs.get(i).oldestOffered(queue);
+    for (Run run : active.inUse()) {
+      Event first = run.oldestOffered(queue);
       if (first != null && (oldest == null || first.sinceMs < oldest.sinceMs)) {
         oldest = first;
       }
@@ -132,9 +125,11 @@ final class EventQueue {
 
   /** It counts every stream of the runs. */
   int size(Optional<Runs> wanted) {
+    if (wanted.isEmpty() && active.sum(RunFigure.EVENTS_SET_ASIDE) == 0) {
+      return (int) active.sum(queue == Queue.KEPT ? RunFigure.KEPT_EVENTS : RunFigure.READY_EVENTS);
+    }
     int size = 0;
-    for (int i = 0; i < runs.size(); i++) {
-      Run run = runs.get(i);
+    for (Run run : active.inUse()) {
       int stage = offeredStage(run, wanted);
       boolean aside = stage != Stages.NONE && offersAside(run, stage);
       for (int type = 0; stage != Stages.NONE && type <= run.types.last(); type++) {
@@ -173,7 +168,7 @@ final class EventQueue {
   }
 
   void addListsTo(List<EventList> lists) {
-    for (Run run : runs) {
+    for (Run run : active.inUse()) {
       for (int stage = 0; stage < (queue == Queue.KEPT ? 1 : run.stages().filters()); stage++) {
         addListsTo(lists, run, run.waiting, queue == Queue.KEPT ? Stages.ARCHIVE : stage);
         if (queue == Queue.READY && offersAside(run, stage)) {

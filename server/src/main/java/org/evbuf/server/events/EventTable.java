@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A run's events by their unsigned numbers, in pages of 64 consecutive numbers. The rows of a
  * message are mostly neighbours, so the message costs one search, and each further row an index
- * into the same page. See journal/small-fragments.md.
+ * into the same page. See journal/decisions/small-fragments.md.
  */
 final class EventTable {
   private static final int PAGE_BITS = 6;
@@ -87,7 +87,7 @@ final class EventTable {
   private long heldCells;
   private long goneCells;
 
-  private static long keyOf(long number) {
+  static long keyOf(long number) {
     return number >>> PAGE_BITS;
   }
 

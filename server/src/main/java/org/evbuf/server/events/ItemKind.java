@@ -30,7 +30,9 @@ enum ItemKind {
   FORGOTTEN_BLOCKS,
   DOUBTS,
   FINGERPRINT_KEY,
-  COUNTERS_WITH_LEVEL;
+  COUNTERS_WITH_LEVEL,
+  /** A {@link #PACKED_TALLY}, and then its tail. From level 15 on. */
+  TALLY_WITH_TAIL;
 
   static final ItemKind[] ALL = values();
 
@@ -43,6 +45,7 @@ enum ItemKind {
 
   boolean isOfBlocks() {
     return this == PACKED_TALLY
+        || this == TALLY_WITH_TAIL
         || this == FORGOTTEN_BLOCKS
         || this == TALLIED_RUNS
         || this == BLOCK_TALLY

@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 public final class LastFailure {
   public static final long NEVER = Long.MIN_VALUE;
 
-  private static final int MAX_WORKERS = 256;
-
   private final LongLinkedOpenHashSet workers = new LongLinkedOpenHashSet();
   private Command.@Nullable Key key;
   private boolean oneTryLeft;
@@ -27,7 +25,7 @@ public final class LastFailure {
       otherAtMs = atMs;
       workers.clear();
     }
-    if (workers.size() < MAX_WORKERS) {
+    if (workers.size() < ProvenWorkers.MAX_WORKERS) {
       workers.add(event.worker);
     }
     oneTryLeft = event.failures.oneTryLeftIfSole(quarantineAfter);

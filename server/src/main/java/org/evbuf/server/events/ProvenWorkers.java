@@ -11,7 +11,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
  * <p>This is each replica's own knowledge, so the owner's verdict goes into the log with the claim.
  */
 final class ProvenWorkers {
-  private static final int MAX_WORKERS = 256;
+  /** So many filters of a group are told apart. */
+  static final int MAX_WORKERS = 256;
 
   /** A worker's last finish: its number among those applied here, from 1, and this node's time. */
   private static final class Finish {

@@ -182,6 +182,11 @@ public final class Queries {
     return (begunAround(run, event) & (1L << event)) != 0;
   }
 
+  /** Equal for the events that {@link #begunAround} gives together. */
+  public static long wordOf(long event) {
+    return EventTable.keyOf(event);
+  }
+
   /**
    * {@link #begun} for the 64 numbers that differ from this in the lowest six bits, which say where
    * each one's bit is.
@@ -424,6 +429,7 @@ public final class Queries {
   /** Checks a part of the running totals behind these figures. Call it with each survey. */
   public void checkTotals() {
     index.active.checkNext();
+    index.payloads.checkTotals(index.active.sum(RunFigure.PAYLOAD_BYTES));
   }
 
   /** Hears what a run takes of its share, and how much of that its deleted events do. */

@@ -5,6 +5,7 @@ import java.util.function.LongPredicate;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Stages;
+import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,6 +127,8 @@ public final class ResultRoom {
     } else {
       bookedBytes += bytes;
     }
+    Invariant.check(
+        bookedBytes >= 0 && bookedLoanBytes[booking.stage] >= 0, "booked results are miscounted");
   }
 
   private boolean fitsCredit(Run run, int stage, long bytes) {

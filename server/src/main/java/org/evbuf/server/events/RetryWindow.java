@@ -13,8 +13,11 @@ import org.evbuf.protocol.RunSettings;
  * Decides when an owner ends the retry window of deleted events, and when it merges their numbers.
  */
 final class RetryWindow {
-  /** Finished numbers are kept exactly up to this fill, which is well below the busy signal's. */
-  private static final int MERGE_PERMILLE = 750;
+  /**
+   * From this fill on, well below the busy signal's, finished numbers and blocks' ledgers give way
+   * if they crowd events out.
+   */
+  static final int CROWDED_PERMILLE = 750;
 
   /**
    * The heap that a run's finished numbers may always take in each of a node's two dozen groups.
@@ -50,7 +53,7 @@ final class RetryWindow {
    * fill a node or a share. The fill is that of the group's fullest replica.
    */
   void addMerges(int fillPermille, List<Command> commands) {
-    boolean fillANode = fillPermille >= MERGE_PERMILLE && !roomForNumbers;
+    boolean fillANode = fillPermille >= CROWDED_PERMILLE && !roomForNumbers;
     for (Run run : index.active.withTimersDue(Long.MIN_VALUE)) {
       if (mayMerge(run) && (fillANode || fillItsShare(run))) {
         run.shares().forEach(share -> merge(share, commands));
@@ -59,7 +62,7 @@ final class RetryWindow {
   }
 
   private boolean fillItsShare(Run run) {
-    return sharePermille.applyAsInt(run.number) >= MERGE_PERMILLE
+    return sharePermille.applyAsInt(run.number) >= CROWDED_PERMILLE
         && 4 * run.finishedBytes() >= run.payloadBytes + Footprint.of(run).heldBytes();
   }
 

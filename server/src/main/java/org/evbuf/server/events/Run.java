@@ -12,6 +12,7 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RecentCounts.Passage;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Stages;
@@ -251,6 +252,9 @@ final class Run extends Item {
   /** By stage, until when in log time it {@link #isServed}. It is not saved. */
   private final long[] servedUntilMs = new long[Stages.ARCHIVE + 1];
 
+  /** By stage and {@link Passage}, since an owner last took them. It is not saved. */
+  final int[] passages = new int[(Stages.ARCHIVE + 1) * Passage.KINDS];
+
   /** What the {@link Event#passTokens} of its deleted events take. */
   long gonePassBytes;
 
@@ -488,6 +492,11 @@ final class Run extends Item {
   /** A worker of the stage has finished an event. */
   void onServed(int stage, long nowMs) {
     servedUntilMs[stage] = nowMs + LATELY_MS;
+    countPassage(stage, Passage.LEFT);
+  }
+
+  void countPassage(int stage, Passage kind) {
+    passages[stage * Passage.KINDS + kind.ordinal()]++;
   }
 
   boolean isServed(int stage, long nowMs) {

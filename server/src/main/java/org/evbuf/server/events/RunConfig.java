@@ -150,6 +150,21 @@ public record RunConfig(
         provenance);
   }
 
+  RunConfig withSettings(RunSettings wanted) {
+    return new RunConfig(
+        run,
+        wanted,
+        slots,
+        slot,
+        revision,
+        closed,
+        leftOut,
+        leftOutInMap,
+        anyDuties,
+        judges,
+        provenance);
+  }
+
   RunConfig reopened() {
     return new RunConfig(
         run,

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -13,6 +14,8 @@ import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.RecentCounts;
 import org.evbuf.protocol.RecentCounts.Count;
+import org.evbuf.protocol.RecentCounts.Passage;
+import org.evbuf.protocol.RecentCounts.StageId;
 import org.evbuf.protocol.Runs;
 import org.evbuf.protocol.Stages;
 import org.evbuf.protocol.TypeBacklog;
@@ -50,6 +53,7 @@ public final class RunSurvey {
     startMs = index.clockMs.getAsLong();
     // What was applied before this term has been counted by the owner of that time.
     Arrays.fill(index.counts, 0);
+    index.active.all().forEach(run -> Arrays.fill(run.passages, 0));
   }
 
   /** Adds what has been applied since the last call to totals by {@link Count}. */
@@ -57,6 +61,20 @@ public final class RunSurvey {
     for (int kind = 0; kind < totals.length; kind++) {
       totals[kind] += index.counts[kind];
       index.counts[kind] = 0;
+    }
+  }
+
+  /** Likewise for the stages that have had any, by {@link Passage}. */
+  public void movePassagesTo(Map<StageId, long[]> totals) {
+    for (Run run : index.active.all()) {
+      for (int cell = 0; cell < run.passages.length; cell++) {
+        if (run.passages[cell] != 0) {
+          StageId stage = new StageId(run.number, cell / Passage.KINDS);
+          totals.computeIfAbsent(stage, first -> new long[Passage.KINDS])[cell % Passage.KINDS] +=
+              run.passages[cell];
+          run.passages[cell] = 0;
+        }
+      }
     }
   }
 
@@ -164,7 +182,10 @@ public final class RunSurvey {
             .orElse(0);
   }
 
-  /** The oldest claims are at the end of the list. */
+  /**
+   * The oldest claims are at the end of the list. One that an earlier owner gave may never have
+   * reached its worker, unless that has renewed it.
+   */
   private List<NodeReport.Overdue> overdue(Run run, long nowMs) {
     List<NodeReport.Overdue> found = new ArrayList<>();
     for (Event event = index.leased.last;
@@ -175,7 +196,7 @@ public final class RunSurvey {
         break;
       } else if (event.run.equals(run)
           && event.isWithFilter()
-          && (event.renewals == 0 || heldMs >= 2L * event.leaseMs)) {
+          && (event.renewals == 0 ? event.claimedMs >= startMs : heldMs >= 2L * event.leaseMs)) {
         found.add(
             new NodeReport.Overdue(
                 event.worker, event.workerName, event.number, heldMs, event.renewals > 0));

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * LogClock log time}, so a new owner takes them up where the last one left them.
  */
 public final class Timers {
-  private static final int MAX_EXPIRIES = 512;
   private static final int MAX_STEPS = 2;
 
   /** However short its lease, a worker may have to give up a silent link, and dial this node. */
@@ -254,7 +253,7 @@ public final class Timers {
     List<Command.Lease> expired = new ArrayList<>();
     long earliestMs = Long.MAX_VALUE;
     for (Event event = index.leased.last;
-        event != null && expired.size() < MAX_EXPIRIES;
+        event != null && expired.size() < stepEvents;
         event = event.previous) {
       earliestMs = Math.min(earliestMs, event.deadlineMs);
       if (deadlines.leaseEnded(event)) {

@@ -10,7 +10,7 @@ import org.evbuf.protocol.NodeReport;
 /**
  * Turns a node's observations into the verdict on it. It is slow only beside its usual neighbour,
  * so no limit fits just one kind of machine, and nodes that are all slow are all fit. See
- * journal/fitness.md.
+ * journal/decisions/fitness.md.
  */
 public final class Assessor {
   /** The time between two observations. */

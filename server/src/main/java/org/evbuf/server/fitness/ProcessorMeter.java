@@ -6,7 +6,7 @@ import org.evbuf.server.fitness.Processors.Times;
 
 /**
  * How much of one core the node's loop could get, whether or not it has work. No counter says that,
- * so it gives an upper bound. See journal/fitness.md.
+ * so it gives an upper bound. See journal/decisions/fitness.md.
  */
 public final class ProcessorMeter {
   /** The kernel counts in steps of 10 ms, which is too coarse for the time between two readings. */

@@ -26,9 +26,6 @@ public final class Compactor {
    */
   private static final int EVENTS_PER_MS_OF_PAUSE = 200;
 
-  /** Events walked in one turn while space isn't scarce: a fraction of a millisecond's work. */
-  private static final int STEP_EVENTS = 256;
-
   private static final int SCARCE_STEP_EVENTS = 4096;
 
   private final LongSupplier clockMs;
@@ -107,7 +104,7 @@ public final class Compactor {
       return;
     }
     scan.step(
-        space.scarce() ? SCARCE_STEP_EVENTS : STEP_EVENTS,
+        space.scarce() ? SCARCE_STEP_EVENTS : PayloadScan.STEP_EVENTS,
         store.sizes().segmentBytes() / 4,
         (survivors, fragments) -> {
           if (space.fitsSurvivors(survivors.bytes())) {

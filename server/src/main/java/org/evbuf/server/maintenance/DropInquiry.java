@@ -19,6 +19,7 @@ import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.support.ByteLimits;
+import org.evbuf.server.support.Cadence;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,8 +29,6 @@ public final class DropInquiry {
 
   /** How long a group may lack a dropped fragment before that counts, since resends take time. */
   private static final long RESEND_MS = 10_000;
-
-  private static final long ROUND_MS = 500;
 
   private final ByteLimits limits;
   private final LongSupplier clockMs;
@@ -47,7 +46,7 @@ public final class DropInquiry {
 
   private DroppedPuts logged = DroppedPuts.NONE;
   private long rounds;
-  private long dueMs = Long.MIN_VALUE;
+  private final Cadence asking = new Cadence(PeerTable.PING_MS);
 
   public DropInquiry(
       ByteLimits limits,
@@ -67,8 +66,7 @@ public final class DropInquiry {
 
   public void tick() {
     long nowMs = clockMs.getAsLong();
-    if (nowMs >= dueMs) {
-      dueMs = nowMs + ROUND_MS;
+    if (asking.take(nowMs)) {
       rounds++;
       dropped.fitInto(space, nowMs - RESEND_MS);
       answeredMs.keySet().removeIf(entry -> !entry.stored.retained());

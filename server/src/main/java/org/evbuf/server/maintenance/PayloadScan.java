@@ -13,6 +13,9 @@ import org.evbuf.server.store.Gatherer;
 
 /** One pass over all of a node's payloads, which reads those that are wanted, a batch at a time. */
 final class PayloadScan {
+  /** The events walked in a step that isn't pressing: a fraction of a millisecond's work. */
+  static final int STEP_EVENTS = 256;
+
   private final Gatherer reader;
   private final Deque<Sweep> sweeps = new ArrayDeque<>();
   private final LongPredicate wanted;

@@ -23,8 +23,6 @@ public final class Rereader {
   /** Each block that fails is tried many times, so steps are small until one reads right. */
   private static final int PROBE_BYTES = 64 << 10;
 
-  private static final int STEP_BYTES = 2 << 20;
-
   private final LongSupplier clockMs;
   private final Store store;
   private final Space space;
@@ -60,7 +58,7 @@ public final class Rereader {
   }
 
   private void reread(DamagedCopies copies, long startMs) {
-    DamagedCopies.Batch batch = copies.next(restoring ? STEP_BYTES : PROBE_BYTES);
+    DamagedCopies.Batch batch = copies.next(restoring ? store.sizes().batchBytes() : PROBE_BYTES);
     reading = true;
     batch.read(
         store.reader()::reread,

@@ -23,7 +23,6 @@ public final class Scrubber {
   /** A node that never has room to spare still takes a step this often. */
   private static final long LONGEST_WAIT_MS = 2000;
 
-  private static final int STEP_EVENTS = 256;
   private static final int STEP_BYTES = 512 << 10;
 
   private final LongSupplier clockMs;
@@ -57,7 +56,7 @@ public final class Scrubber {
     } else if (store.reader().idle()
         && (load.hasRoomToSpare() || clockMs.getAsLong() >= pausedUntilMs + LONGEST_WAIT_MS)) {
       scan.step(
-          STEP_EVENTS,
+          PayloadScan.STEP_EVENTS,
           STEP_BYTES,
           (batch, fragments) ->
               pausedUntilMs = clockMs.getAsLong() + costBytes(batch) / BYTES_PER_MS);

@@ -19,6 +19,7 @@ import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.OwnerState;
+import org.evbuf.server.support.Cadence;
 import org.evbuf.server.support.Ticks;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * does the fetching, so this needs no room.
  */
 final class SurvivorPoll {
-  private static final int RESEND_TICKS = Ticks.PER_SECOND / 2;
   private static final int PAUSE_TICKS = 2 * Ticks.PER_SECOND;
   private static final int OVERDUE_TICKS = 3 * Ticks.PER_SECOND;
 
@@ -42,6 +42,7 @@ final class SurvivorPoll {
   private final int maxKeys;
   private final List<PayloadKey> asked = new ArrayList<>();
   private final Map<Long, List<Holding>> answers = new HashMap<>();
+  private final Cadence asking = new Cadence(PeerTable.PING_MS);
   private Iterator<PayloadKey> unasked = Collections.emptyIterator();
   private @Nullable PayloadKey next;
   private long request;
@@ -68,7 +69,7 @@ final class SurvivorPoll {
       return;
     } else if (awaited().isEmpty() && owner.takesCommand()) {
       settle();
-    } else if (waitedTicks++ % RESEND_TICKS == 0) {
+    } else if (asking.take(waitedTicks++ * Ticks.TICK_MS)) {
       PeerMessage question =
           new PeerMessage.AskIfHeld(
               heir.group,
@@ -113,6 +114,7 @@ final class SurvivorPoll {
     request = nextRequest.getAsLong();
     answers.clear();
     waitedTicks = 0;
+    asking.hasten();
   }
 
   private void advance() {

@@ -16,6 +16,7 @@ final class Unpinning {
   private boolean chosen;
   private int pinnedBytes;
   private long deadlineMs;
+  private long turn;
 
   Unpinning(Space space) {
     this.space = space;
@@ -23,16 +24,23 @@ final class Unpinning {
 
   void tick(long nowMs) {
     if (chosen && (space.pinnedBytes(slot) != pinnedBytes || !space.fitsUnpinning(slot))) {
+      turn += space.pinnedBytes(slot) > pinnedBytes ? 1 : 0;
       pinnedBytes = space.pinnedBytes(slot);
       deadlineMs = pinnedBytes == 0 ? nowMs : nowMs + PATIENCE_MS;
     }
     if (nowMs >= deadlineMs) {
       OptionalInt next = space.nextSlotToUnpin(slot);
+      turn++;
       chosen = next.isPresent();
       slot = next.orElse(slot);
       pinnedBytes = space.pinnedBytes(slot);
       deadlineMs = nowMs + PATIENCE_MS;
     }
+  }
+
+  /** Rises whenever a slot is chosen, or the chosen one gains damaged copies. */
+  long turn() {
+    return turn;
   }
 
   /** The slot whose damaged copies may be replaced now, if any. */

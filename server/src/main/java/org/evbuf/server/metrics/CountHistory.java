@@ -3,12 +3,19 @@ package org.evbuf.server.metrics;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.evbuf.protocol.RecentCounts;
+import org.evbuf.protocol.RecentCounts.OfStage;
+import org.evbuf.protocol.RecentCounts.Passage;
+import org.evbuf.protocol.RecentCounts.StageId;
 
 /** Cuts a node's running totals into the whole seconds of its clock, and keeps the last few. */
 public final class CountHistory {
-  private final Deque<long[]> seconds = new ArrayDeque<>();
+  private record Second(long[] counts, Map<StageId, long[]> passages) {}
+
+  private final Deque<Second> seconds = new ArrayDeque<>();
   private long[] totalsBefore = new long[RecentCounts.Count.KINDS];
   private long second;
 
@@ -16,8 +23,10 @@ public final class CountHistory {
     second = Math.floorDiv(nowMs, 1000);
   }
 
-  /** Call at each tick. It asks for the totals only when a second has ended. */
-  public void tick(long nowMs, Supplier<long[]> totals) {
+  /**
+   * Call at each tick. Only when a second has ended, it asks for the totals and the new passages.
+   */
+  public void tick(long nowMs, Supplier<long[]> totals, Supplier<Map<StageId, long[]>> passages) {
     long ended = Math.floorDiv(nowMs, 1000) - second;
     if (ended <= 0) {
       return;
@@ -27,9 +36,9 @@ public final class CountHistory {
     long[] counts = new long[now.length];
     Arrays.setAll(counts, kind -> now[kind] - totalsBefore[kind]);
     totalsBefore = now;
-    seconds.addFirst(counts);
+    seconds.addFirst(new Second(counts, passages.get()));
     for (long paused = 1; paused < Math.min(ended, RecentCounts.SECONDS + 1); paused++) {
-      seconds.addFirst(new long[now.length]);
+      seconds.addFirst(new Second(new long[now.length], Map.of()));
     }
     while (seconds.size() > RecentCounts.SECONDS) {
       seconds.removeLast();
@@ -37,6 +46,19 @@ public final class CountHistory {
   }
 
   public RecentCounts recent(long nowMs) {
-    return RecentCounts.of((int) (nowMs - 1000 * second), seconds);
+    List<OfStage> stages =
+        seconds.stream()
+            .flatMap(each -> each.passages.keySet().stream())
+            .distinct()
+            .map(this::of)
+            .toList();
+    return RecentCounts.of(
+        (int) (nowMs - 1000 * second), seconds.stream().map(Second::counts).toList(), stages);
+  }
+
+  private OfStage of(StageId stage) {
+    long[] none = new long[Passage.KINDS];
+    return OfStage.of(
+        stage, seconds.stream().map(each -> each.passages.getOrDefault(stage, none)).toList());
   }
 }

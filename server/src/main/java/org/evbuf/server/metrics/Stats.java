@@ -26,6 +26,7 @@ public final class Stats {
   public long putBytes;
   public long refusedFragments;
   public long shedFragments;
+  public long heldInReadoutsBytes;
   public long claimRequests;
   public long claimedEvents;
   public long finishedEvents;

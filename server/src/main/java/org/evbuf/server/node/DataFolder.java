@@ -29,6 +29,8 @@ public final class DataFolder {
   private static final Logger LOG = LoggerFactory.getLogger(DataFolder.class);
   private static final int FILL_BYTES = 4 << 20;
 
+  static final String FILE_NAME = "data";
+
   /** Only beside a file that has been enlarged, which can be read without it. */
   private static final String MADE_BYTES_NAME = "capacity";
 
@@ -39,7 +41,7 @@ public final class DataFolder {
 
   /** Where a folder's data file is. It exists only once it has its full size. */
   public static Path fileIn(Path folder) {
-    return folder.resolve("data");
+    return folder.resolve(FILE_NAME);
   }
 
   /**

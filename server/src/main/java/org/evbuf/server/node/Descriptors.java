@@ -8,8 +8,12 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** The open files of the processes that this one may see, as {@code /proc} lists them. */
 final class Descriptors {
@@ -25,29 +29,49 @@ final class Descriptors {
         link ->
             Files.readSymbolicLink(link).equals(real)
                 && Files.getPosixFilePermissions(link, NOFOLLOW_LINKS).contains(OWNER_WRITE);
-    return ProcessHandle.allProcesses().anyMatch(process -> find(process, writes).isPresent());
+    return ProcessHandle.allProcesses().anyMatch(process -> !find(process, writes).isEmpty());
   }
 
   /** The only path left to a file of this process, if it has been deleted. */
   static Optional<Path> ofDeleted(Object fileKey) {
     return find(
-        ProcessHandle.current(),
-        link ->
-            fileKey.equals(Files.getAttribute(link, "fileKey"))
-                && Files.getAttribute(link, "unix:nlink").equals(0));
+            ProcessHandle.current(),
+            link -> isDeleted(link, "") && fileKey.equals(Files.getAttribute(link, "fileKey")))
+        .stream()
+        .findFirst();
   }
 
-  private static Optional<Path> find(ProcessHandle process, DirectoryStream.Filter<Path> wanted) {
+  /** By their last paths, a process's deleted files that had this name. */
+  static Map<Path, Path> ofDeleted(ProcessHandle process, String name) {
+    Map<Path, Path> found = new TreeMap<>();
+    for (Path link : find(process, each -> isDeleted(each, "/" + name))) {
+      try {
+        found.putIfAbsent(Files.readSymbolicLink(link).resolveSibling(name), link);
+      } catch (IOException ignored) {
+        // It has been closed since it was found.
+      }
+    }
+    return found;
+  }
+
+  /** By name first, as a look at another drive's file could hang. */
+  private static boolean isDeleted(Path link, String endOfPath) throws IOException {
+    return Files.readSymbolicLink(link).toString().endsWith(endOfPath + " (deleted)")
+        && Files.getAttribute(link, "unix:nlink").equals(0);
+  }
+
+  private static List<Path> find(ProcessHandle process, DirectoryStream.Filter<Path> wanted) {
+    List<Path> found = new ArrayList<>();
     File[] links = new File("/proc/" + process.pid() + "/fd").listFiles();
     for (File link : Objects.requireNonNullElse(links, new File[0])) {
       try {
         if (wanted.accept(link.toPath())) {
-          return Optional.of(link.toPath());
+          found.add(link.toPath());
         }
       } catch (IOException ignored) {
         // It has been closed since it was listed.
       }
     }
-    return Optional.empty();
+    return found;
   }
 }

@@ -10,11 +10,11 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Keeps the heap that is resident near the size of the index. G1 marks only when its heap is nearly
  * full, and then doubles what is in use, garbage included. So a large index would take the whole of
- * {@code -Xmx}, which is meant for small fragments (journal/memory-budget.md).
+ * {@code -Xmx}, which is meant for small fragments (journal/decisions/memory-budget.md).
  */
 public final class HeapPacer {
   /** It bounds the cost: a quick node that fills its heap sooner is left to G1. */
-  private static final int PERIOD_S = 10;
+  static final int PERIOD_S = 10;
 
   private static final AtomicBoolean STARTED = new AtomicBoolean();
 

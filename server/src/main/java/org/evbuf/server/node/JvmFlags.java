@@ -1,11 +1,13 @@
 package org.evbuf.server.node;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** How to start the JVM of a node's process. The sizes are ceilings, taken only as needed. */
@@ -147,6 +149,7 @@ public final class JvmFlags {
             flags.stream(),
             generationFlags(cores, heapMib, inProcess),
             refinementFlags(),
+            trimFlags(heapMib),
             hugePageFlags(warmUp))
         .flatMap(each -> each)
         .toList();
@@ -155,8 +158,8 @@ public final class JvmFlags {
   /**
    * A small young generation has short pauses. Without its floor, that of a large heap is above the
    * ceiling, and no pause goal holds. But at a large node's rate it would be collected all the
-   * time, and promote what is only in flight (journal/deferred-copies.md). G1 shrinks it as the
-   * heap fills, so it takes no room from the index.
+   * time, and promote what is only in flight (journal/decisions/deferred-copies.md). G1 shrinks it
+   * as the heap fills, so it takes no room from the index.
    */
   static Stream<String> generationFlags(int cores, long heapMib, int inProcess) {
     // A large heap begins at its ceiling, untouched, or a restart would mark it at every step of
@@ -169,6 +172,22 @@ public final class JvmFlags {
         first,
         "-XX:MinHeapSize=" + 256 * inProcess + "m",
         "-Xmn" + Math.min(MAX_YOUNG_MIB, heapMib / 10) + "m");
+  }
+
+  /**
+   * The C library would keep the 50 MB that the warm-up and the compilers have freed. Early
+   * releases of Java 17 and 21 lack the flag.
+   */
+  static Stream<String> trimFlags(long heapMib) {
+    String name = "TrimNativeHeapInterval";
+    try {
+      ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption(name);
+    } catch (IllegalArgumentException unknown) {
+      return Stream.of();
+    }
+    return heapMib < LARGE_NODE_HEAP_MIB
+        ? Stream.of()
+        : Stream.of("-XX:" + name + "=" + TimeUnit.SECONDS.toMillis(HeapPacer.PERIOD_S));
   }
 
   /**

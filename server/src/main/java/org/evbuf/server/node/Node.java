@@ -64,8 +64,6 @@ public final class Node implements AutoCloseable {
   private static final MachineShare SHARE = MachineShare.ofThisProcess();
   private static final int IO_THREADS = SHARE.ioThreads();
 
-  private static final int LOOP_EXIT_S = 30;
-
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final NodeOptions options;
@@ -401,7 +399,7 @@ public final class Node implements AutoCloseable {
       ioThreads.close();
       // Not by the future that this returns, which is completed on a new thread.
       loops.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-      loops.awaitTermination(LOOP_EXIT_S, TimeUnit.SECONDS);
+      loops.awaitTermination(FileDisk.CLOSE_WAIT_S, TimeUnit.SECONDS);
       if (keepsDeletedFile()) {
         closeCalled.await();
       }

@@ -22,6 +22,15 @@ public final class LinkMonitor {
   /** After this much silence the links are dialled afresh, rather than wait out TCP's back-off. */
   static final long RESET_MS = 2000;
 
+  /**
+   * A link's state counts once it has lasted so long. By then a stalled link has been found out, a
+   * sound one dialled again, and the members have all noticed a node's end or return.
+   */
+  public static final int LASTING_MS = 5_000;
+
+  /** A link's fault is held against it for so long. */
+  public static final int FORGIVE_MS = 60_000;
+
   /** An idle data link carries an empty packet this often, which also keeps firewalls open. */
   static final long PROBE_MS = 1000;
 

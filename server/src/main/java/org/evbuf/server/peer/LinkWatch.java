@@ -11,8 +11,6 @@ final class LinkWatch {
   /** A link that is dialled again and again gets longer, as a large frame may need that. */
   private static final int MAX_PATIENCE_MS = 4 * STALLED_MS;
 
-  private static final int FORGIVE_MS = 60_000;
-
   private static final long NOT_AWAITED = Long.MAX_VALUE;
 
   /** Rises with each packet on the peer's link of the same kind, and while any wait to be read. */
@@ -48,8 +46,8 @@ final class LinkWatch {
    */
   boolean tick(int stepMs, long spokeMs) {
     stalledMs += spokeMs + PeerTable.PING_MS >= awaitedSinceMs ? stepMs : 0;
-    sinceRedialMs = Math.min(sinceRedialMs + stepMs, FORGIVE_MS);
-    patienceMs = sinceRedialMs == FORGIVE_MS ? STALLED_MS : patienceMs;
+    sinceRedialMs = Math.min(sinceRedialMs + stepMs, LinkMonitor.FORGIVE_MS);
+    patienceMs = sinceRedialMs == LinkMonitor.FORGIVE_MS ? STALLED_MS : patienceMs;
     if (stalledMs < redialAtStalledMs) {
       return false;
     }

@@ -6,7 +6,7 @@ import org.evbuf.protocol.Fitness;
  * How many times as long as usual a node is waited for. A starved one may take seconds over a turn.
  * To give it up would stop the groups that need it, and cost it more: handshakes, elections and
  * repeats. It hands its groups over and is chosen last, so no other group waits for it. See
- * journal/crawling-member.md.
+ * journal/decisions/crawling-member.md.
  */
 public final class Pace {
   /** It may then be silent for as long as a put may wait. */

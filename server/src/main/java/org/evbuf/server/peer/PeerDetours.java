@@ -13,11 +13,10 @@ import org.evbuf.protocol.Membership;
 /**
  * Chooses third nodes to carry the packets between two voters that are cut from each other. It does
  * so only while a group has no majority without that link, as seen from both ends: a detour loads
- * the third node, and hides the cut from all that would work round it. See journal/cut-links.md.
+ * the third node, and hides the cut from all that would work round it. See
+ * journal/decisions/cut-links.md.
  */
 final class PeerDetours {
-  /** Longer than a restart of all nodes is spread, or a sound link takes to be dialled again. */
-  private static final int CUT_MS = 5_000;
 
   /** How long a peer's word holds, and so how long a third node has to show that it works. */
   private static final int WORD_MS = 3 * (int) PeerTable.PING_MS;
@@ -83,7 +82,8 @@ final class PeerDetours {
   /** Whether one of the node's links to this one has long brought nothing. */
   boolean misses(long node) {
     Way way = ways.get(node);
-    return way != null && clockMs.getAsLong() - Math.min(way.controlMs, way.dataMs) >= CUT_MS;
+    return way != null
+        && clockMs.getAsLong() - Math.min(way.controlMs, way.dataMs) >= LinkMonitor.LASTING_MS;
   }
 
   boolean isMissedBy(long node) {

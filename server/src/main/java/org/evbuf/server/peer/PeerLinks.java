@@ -15,6 +15,7 @@ import org.evbuf.protocol.net.MemoryBudget.Use;
 import org.evbuf.protocol.net.OversizeFrameException;
 import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.support.ByteLimits;
+import org.evbuf.server.support.Cadence;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class PeerLinks implements Link.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(PeerLinks.class);
-  private static final long REDIAL_MS = 100;
   private static final long UNUSED_MS = 60_000;
 
   private record Key(String address, boolean bulk) {}
@@ -174,7 +174,7 @@ public final class PeerLinks implements Link.Listener {
     }
     route.link = null;
     route.refusedMs = ending == Link.Ending.BROKEN ? route.refusedMs : clockMs.getAsLong();
-    route.redialAtMs = ending == Link.Ending.BROKEN ? 0 : clockMs.getAsLong() + REDIAL_MS;
+    route.redialAtMs = ending == Link.Ending.BROKEN ? 0 : clockMs.getAsLong() + Cadence.RESEND_MS;
     if (ending == Link.Ending.BROKEN && !key.bulk) {
       broken.add(key.address);
     } else if (ending.isRefusal() && !route.denied) {

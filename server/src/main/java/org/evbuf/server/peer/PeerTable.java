@@ -29,6 +29,12 @@ public final class PeerTable {
   public static final long PING_MS = 500;
   public static final long LIVE_MS = 2 * PING_MS;
 
+  /** A living node that is asked, or that shares a group, has been heard after so long. */
+  public static final long LISTEN_MS = 2 * LIVE_MS;
+
+  /** Several heartbeats, and less than it takes an owner to suspect a follower. */
+  private static final long QUIET_MS = 300;
+
   private static final long FORGET_MS = 120_000;
 
   public final ShareGossip shares = new ShareGossip();
@@ -176,7 +182,12 @@ public final class PeerTable {
   }
 
   public boolean live(long node) {
-    return heardWithin(node, LIVE_MS * Pace.of(peerOf(node).health));
+    return heardWithin(node, patienceMs(node));
+  }
+
+  /** How long the node may be silent, or take over an answer. */
+  public long patienceMs(long node) {
+    return LIVE_MS * Pace.of(peerOf(node).health);
   }
 
   /** Whether it is down for another reason than silence. What it says is then out of date. */
@@ -196,6 +207,11 @@ public final class PeerTable {
   /** Whether a fetch from the node is unlikely to be answered, though the node may be heard. */
   public boolean givesNoPayloads(long node) {
     return sick(node) || peerOf(node).missesUs;
+  }
+
+  /** Whether it may have failed, though it still counts as live. */
+  public boolean quiet(long node) {
+    return !heardWithin(node, QUIET_MS);
   }
 
   public boolean heardWithin(long node, long ms) {

@@ -14,7 +14,7 @@ import org.evbuf.server.support.Ticks;
  * <p>Each range goes to the followers that would finish it first. They are changed in mid-range
  * only if a spare could start over and still be done sooner. A late one is replaced, not joined: in
  * a burst all are somewhat late, and a third copy would only make them later. See
- * journal/late-copies.md.
+ * journal/decisions/late-copies.md.
  */
 final class FollowerChoice {
   /** A follower that was late is expected to be as late again. That halves in 3.5 s. */

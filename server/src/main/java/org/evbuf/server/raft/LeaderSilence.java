@@ -1,5 +1,8 @@
 package org.evbuf.server.raft;
 
+import org.evbuf.server.support.RecentPeak;
+import org.evbuf.server.support.Ticks;
+
 /**
  * How much longer than usual a follower waits for its leader. Where living leaders have lately been
  * late, as on starved machines, a short timeout would depose them again and again, and each
@@ -12,29 +15,26 @@ final class LeaderSilence {
   /** With the usual timeout and an election, this still leaves half of a readout's 2 s. */
   private static final int MAX_EXTRA_TICKS = 16;
 
-  /** A silence is remembered for one or two of these, and so from one burst to the next. */
-  private static final int PERIOD_TICKS = 800;
+  private final RecentPeak longestTicks = new RecentPeak();
+  private long nowMs;
 
-  private int ticks;
-  private int longestTicks;
-  private int longestTicksOfLastPeriod;
+  LeaderSilence() {
+    onHeard(0);
+  }
 
   /** The same leader has been heard again after so many ticks. */
   void onHeard(int silentTicks) {
-    longestTicks = Math.max(longestTicks, silentTicks);
+    longestTicks.add(silentTicks, nowMs);
   }
 
   void tick() {
-    if (++ticks == PERIOD_TICKS) {
-      ticks = 0;
-      longestTicksOfLastPeriod = longestTicks;
-      longestTicks = 0;
-    }
+    nowMs += Ticks.TICK_MS;
+    onHeard(0);
   }
 
   /** Makes the timeout twice the longest recent silence. */
   int extraTicks() {
-    int lateTicks = Math.max(longestTicks, longestTicksOfLastPeriod) - HARMLESS_TICKS;
+    int lateTicks = (int) longestTicks.get() - HARMLESS_TICKS;
     return Math.max(0, Math.min(2 * lateTicks, MAX_EXTRA_TICKS));
   }
 }

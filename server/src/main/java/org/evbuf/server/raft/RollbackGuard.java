@@ -12,6 +12,7 @@ import org.evbuf.server.raft.RaftMessage.Kinship;
 import org.evbuf.server.raft.RaftMessage.Summary;
 import org.evbuf.server.raft.RaftMessage.SummaryVia;
 import org.evbuf.server.raft.RaftState.Position;
+import org.evbuf.server.support.Cadence;
 import org.evbuf.server.support.Invariant;
 import org.evbuf.server.support.Ticks;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,6 @@ import org.jspecify.annotations.Nullable;
  * the argument.
  */
 public final class RollbackGuard {
-  private static final int ASK_TICKS = 4;
 
   /** A blank replica stops asking once its group has not needed it for this long. */
   private static final int UNWANTED_TICKS = 2 * Ticks.PER_SECOND;
@@ -46,9 +46,10 @@ public final class RollbackGuard {
   private final long nonce;
 
   private final Set<Long> divergedPeers = new HashSet<>();
+  private final Cadence asking = new Cadence(Cadence.RESEND_MS);
   private boolean diverged;
   private long agreedMembersIndex;
-  private int ticks;
+
   private int contestedTicks;
   private long comparedTerm;
   private int ticksUnwanted = UNWANTED_TICKS;
@@ -169,14 +170,14 @@ public final class RollbackGuard {
   void tick(boolean hasLeader) {
     ticksUnwanted = Math.min(ticksUnwanted + 1, UNWANTED_TICKS);
     contestedTicks = Math.max(contestedTicks - 1, 0);
-    if (diverged && ticks++ % ASK_TICKS == 0) {
+    if (diverged && asking.takeTick()) {
       restart.mapsMembers().votersWithout(self).forEach(this::turnAway);
     }
     if (wait.over() || diverged || (syncState.blank() && ticksUnwanted == UNWANTED_TICKS)) {
       return;
     }
     wait.tick(hasLeader);
-    if (ticks++ % ASK_TICKS == 0) {
+    if (asking.takeTick()) {
       askAll(wait.membersToAsk(summary()));
     }
   }

@@ -7,7 +7,7 @@ import org.evbuf.server.support.Ticks;
  * The time in which an election waits for disks. A candidate or voter says nothing until its term
  * is saved, so on slow disks a second election would begin before the first could end, and each
  * would spoil the other. No time is allowed for syncs of a few milliseconds. See
- * journal/slow-syncs.md.
+ * journal/decisions/slow-syncs.md.
  */
 final class VoteSaving {
   private final RaftLog<?> log;

@@ -1,22 +1,22 @@
 package org.evbuf.server.replica;
 
+import static org.evbuf.server.events.Queries.wordOf;
+
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 
 /** A set of events. Neighbours share a word of bits, so it stays small and makes no garbage. */
 final class EventKeys {
-  private static final int WORD_BITS = 6;
-  private static final long NO_KEY = -1;
 
   private final Long2ObjectOpenHashMap<Long2LongOpenHashMap> wordsByRun =
       new Long2ObjectOpenHashMap<>(2);
 
   private long lastRun;
-  private long lastKey = NO_KEY;
+  private long lastKey;
   private long lastWord;
 
   static boolean shareWord(long event, long other) {
-    return (event ^ other) >>> WORD_BITS == 0;
+    return wordOf(event) == wordOf(other);
   }
 
   /** Returns whether it is new. */
@@ -26,8 +26,8 @@ final class EventKeys {
     }
     wordsByRun
         .computeIfAbsent(run, first -> new Long2LongOpenHashMap(2))
-        .addTo(event >>> WORD_BITS, 1L << event);
-    lastKey = NO_KEY;
+        .addTo(wordOf(event), 1L << event);
+    lastWord |= 1L << event;
     return true;
   }
 
@@ -37,10 +37,10 @@ final class EventKeys {
 
   /** The word with the event's bit, as in {@link org.evbuf.server.events.Queries#begunAround}. */
   long around(long run, long event) {
-    if (run != lastRun || event >>> WORD_BITS != lastKey) {
+    if (run != lastRun || wordOf(event) != lastKey) {
       Long2LongOpenHashMap words = wordsByRun.get(run);
       lastRun = run;
-      lastKey = event >>> WORD_BITS;
+      lastKey = wordOf(event);
       lastWord = words == null ? 0 : words.get(lastKey);
     }
     return lastWord;
@@ -50,9 +50,9 @@ final class EventKeys {
   void remove(long run, long event) {
     Long2LongOpenHashMap words = wordsByRun.get(run);
     long bit = 1L << event;
-    lastKey = NO_KEY;
-    if (words.addTo(event >>> WORD_BITS, -bit) == bit) {
-      words.remove(event >>> WORD_BITS);
+    lastWord = around(run, event) & ~bit;
+    if (words.addTo(wordOf(event), -bit) == bit) {
+      words.remove(wordOf(event));
       if (words.isEmpty()) {
         wordsByRun.remove(run);
       }
@@ -65,6 +65,6 @@ final class EventKeys {
 
   void clear() {
     wordsByRun.clear();
-    lastKey = NO_KEY;
+    lastWord = 0;
   }
 }

@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 /** A replica of a group of events. Unlike the controller's, it has payloads, and may lack some. */
 public final class EventReplica extends Replica {
 
-  /** While the farm keeps up, nearly every event is deleted sooner than this. */
-  public static final long LATE_COPY_MS = 3000;
-
   private final ReplicaState<EventMachine> state;
   private final Space space;
   private final MapMachine cachedMap;

@@ -95,7 +95,7 @@ public final class MembersHealth {
     return voter == peers.selfId() || (peers.live(voter) && !peers.sick(voter) && !lags(voter));
   }
 
-  private long uncommittedBytes() {
+  public long uncommittedBytes() {
     RaftLog<StoredEntry> log = replica.log();
     return log.bytesBetween(log.commit(), log.lastIndex());
   }

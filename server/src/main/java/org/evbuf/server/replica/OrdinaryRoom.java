@@ -5,6 +5,7 @@ import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.raft.RaftLog;
 import org.evbuf.server.replica.Reservations.Reservation;
 import org.evbuf.server.store.Room;
+import org.evbuf.server.support.Cadence;
 import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,7 @@ public final class OrdinaryRoom {
     }
     if (reservation != null && reservation.state() == Reservations.State.DENIED) {
       reservation = null;
-      deniedUntilMs = clockMs.getAsLong() + Reservations.RETRY_MS;
+      deniedUntilMs = clockMs.getAsLong() + Cadence.RETRY_MS;
     }
     return reservation != null;
   }

@@ -60,7 +60,7 @@ final class ReplicaRestart implements RestartHost {
     LOG.error(
         "Group {} has two histories: {} went on without entries that are"
             + " committed here, so a disk was rolled back. This copy is kept, and takes no part."
-            + " See \"Two histories\" in docs/operations.md",
+            + " See \"Two histories\" in docs/recovery.md",
         group,
         peers.addressOf(peer));
   }

@@ -11,6 +11,8 @@ import java.util.function.Supplier;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.store.Room;
+import org.evbuf.server.support.Cadence;
+import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +21,6 @@ import org.jspecify.annotations.Nullable;
  * After a no, the others are let go.
  */
 public final class Reservations {
-  private static final int RESEND_MS = 50;
-
-  /** How long to wait after a no, before asking for the like again. */
-  static final int RETRY_MS = 50;
 
   enum State {
     ASKING,
@@ -95,6 +93,7 @@ public final class Reservations {
 
   /** The entries that used the rest must be in the log by the next {@link #flush}. */
   void shrink(Reservation reservation, Room room) {
+    Invariant.check(room.fitsIn(reservation.room), "a grant exceeds the room that was set aside");
     if (!room.equals(reservation.room)) {
       reservation.room = room;
       untold.addAll(reservation.holders);
@@ -114,7 +113,7 @@ public final class Reservations {
 
   /** Call it in every turn. */
   void flush() {
-    if (question != null && clockMs.getAsLong() - askedMs >= RESEND_MS) {
+    if (question != null && clockMs.getAsLong() - askedMs >= Cadence.RETRY_MS) {
       askedMs = clockMs.getAsLong();
       if (members.get().contains(askedNode)) {
         send(askedNode, question);

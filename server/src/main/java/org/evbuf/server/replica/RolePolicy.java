@@ -16,7 +16,6 @@ import org.evbuf.server.store.Store;
  * followers should get payloads first. No safety rule depends on it.
  */
 final class RolePolicy implements RaftPolicy {
-  private static final long SILENT_MS = 300;
 
   /** At 84 bytes each, these take 22 MB of a node's heap. */
   private static final int KEPT_ENTRIES_OF_NODE = 1 << 18;
@@ -82,7 +81,7 @@ final class RolePolicy implements RaftPolicy {
 
   @Override
   public boolean silent(long peer) {
-    return !peers.heardWithin(peer, SILENT_MS);
+    return peers.quiet(peer);
   }
 
   @Override

@@ -19,6 +19,7 @@ import org.evbuf.server.peer.NodeHealth;
 import org.evbuf.server.replica.Reservations.Reservation;
 import org.evbuf.server.store.Room;
 import org.evbuf.server.store.Space;
+import org.evbuf.server.support.Cadence;
 import org.evbuf.server.support.CoverageMark;
 import org.jspecify.annotations.Nullable;
 
@@ -215,7 +216,7 @@ public final class RoomGrants {
   /** Gives back what the grant no longer needs, and returns whether that is all. */
   private boolean settle(OfRun state, Grant grant) {
     if (grant.reservation.state() == Reservations.State.DENIED) {
-      state.retryAtMs = clockMs.getAsLong() + Reservations.RETRY_MS;
+      state.retryAtMs = clockMs.getAsLong() + Cadence.RETRY_MS;
       state.grantByEvent.keySet().removeAll(grant.events.keySet());
       grant.events.keySet().forEach(event -> state.offers.setGranted(event, false));
       return true;

@@ -11,6 +11,8 @@ import java.util.function.LongSupplier;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.store.Room;
+import org.evbuf.server.support.Cadence;
+import org.evbuf.server.support.Invariant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,11 +20,6 @@ import org.jspecify.annotations.Nullable;
  * not stored. Each of an owner's messages states all that it still has here, so any may be lost.
  */
 public final class RoomLedger {
-  /** How often it asks the owners whether they still need their room. */
-  private static final int CHECK_MS = 200;
-
-  /** A restarted node hears of a group's owner within this, if there is one. */
-  private static final long OWNER_KNOWN_MS = 2 * PeerTable.LIVE_MS;
 
   /** Room that an owner has let go of, for which the entries up to this one may be on their way. */
   private record Released(Room room, long term, long index) {}
@@ -43,9 +40,12 @@ public final class RoomLedger {
   /** The groups whose owners may be using room that this node set aside before it restarted. */
   private final Set<Integer> unheard = new TreeSet<>();
 
+  /** Of asking the owners whether they still need their room. */
+  private final Cadence checks = new Cadence(Cadence.RESEND_MS);
+
   private Set<Long> sharesFullOfDeleted = Set.of();
   private long restartedMs;
-  private long checkedMs;
+
   private Room setAside = Room.NONE;
   private Room aboveReserve = Room.NONE;
   private Room withReserve = Room.NONE;
@@ -89,11 +89,18 @@ public final class RoomLedger {
   }
 
   private void recount() {
-    setAside = Room.NONE;
+    setAside = sumOfAccounts();
+  }
+
+  private Room sumOfAccounts() {
+    Room sum = Room.NONE;
     for (Account account : accounts.values()) {
-      setAside = setAside.plus(account.held);
-      account.released.forEach(released -> setAside = setAside.plus(released.room));
+      sum = sum.plus(account.held);
+      for (Released released : account.released) {
+        sum = sum.plus(released.room);
+      }
     }
+    return sum;
   }
 
   /** Takes the runs whose deleted events fill over half of their share of this node. */
@@ -169,9 +176,9 @@ public final class RoomLedger {
 
   public void tick() {
     long nowMs = clockMs.getAsLong();
+    Invariant.check(setAside.equals(sumOfAccounts()), "the room set aside is miscounted");
     unheard.removeIf(group -> hasNoOwnerToHear(group, nowMs));
-    if (nowMs - checkedMs >= CHECK_MS || !unheard.isEmpty()) {
-      checkedMs = nowMs;
+    if (checks.take(nowMs) || !unheard.isEmpty()) {
       unheard.forEach(this::askOwner);
       accounts.forEach(
           (group, account) -> {
@@ -185,7 +192,7 @@ public final class RoomLedger {
   private boolean hasNoOwnerToHear(int group, long nowMs) {
     long owner = ownerOf(group);
     return owner == peers.selfId()
-        || (nowMs - restartedMs > OWNER_KNOWN_MS
+        || (nowMs - restartedMs > PeerTable.LISTEN_MS
             && (owner == 0 || !peers.live(owner) || peers.sick(owner)));
   }
 

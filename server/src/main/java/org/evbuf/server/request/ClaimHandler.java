@@ -20,6 +20,7 @@ import org.evbuf.server.admission.WorkerQueue.Rung;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.ClaimSelector;
 import org.evbuf.server.events.Command;
+import org.evbuf.server.events.Payloads;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.EventReplica;
@@ -222,7 +223,7 @@ public final class ClaimHandler {
     if (wanted.queue() == Queue.READY) {
       for (Grant grant : granted.grants()) {
         stats.claimWaits.record(grant.ageMs());
-        if (grant.ageMs() > EventReplica.LATE_COPY_MS && grant.attempt() == 1) {
+        if (grant.ageMs() > Payloads.LATE_COPY_MS && grant.attempt() == 1) {
           load.onBacklogClaimed();
         }
       }

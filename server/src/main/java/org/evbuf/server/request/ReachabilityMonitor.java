@@ -15,6 +15,7 @@ import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.session.ClientSession;
+import org.evbuf.server.support.Cadence;
 
 /**
  * Notices an owner that its peers can reach and most of its clients can't, which no election would
@@ -22,15 +23,11 @@ import org.evbuf.server.session.ClientSession;
  * owner alone knows how many do reach it, so it decides whether it is unfit.
  */
 public final class ReachabilityMonitor {
-  private static final int PERIOD_TICKS = 8;
 
   /** Clients count as still dialling for this long after a link more than ever has opened. */
   private static final int DIALLING_MS = 1_000;
 
-  /** A client that still can't reach the owner repeats its complaint well within this time. */
-  private static final int EXPIRY_MS = 1_500;
-
-  /** A client that has called within this time reaches this node. */
+  /** A client's call, or its complaint, counts for so long. It repeats either well before. */
   private static final int HEARD_MS = 2_000;
 
   /** How long idle clients have to answer a roll call. */
@@ -57,7 +54,7 @@ public final class ReachabilityMonitor {
   /** About this node, by neighbour. */
   private final Map<Long, Report> reports = new HashMap<>();
 
-  private long ticks;
+  private final Cadence looks = new Cadence(Cadence.RESEND_MS);
   private long excusedUntilMs = Long.MIN_VALUE;
   private long rollCalledMs = Long.MIN_VALUE / 2;
   private int mostSessions;
@@ -89,7 +86,7 @@ public final class ReachabilityMonitor {
   }
 
   void tick(Collection<ClientSession> sessions) {
-    if (++ticks % PERIOD_TICKS != 0) {
+    if (!looks.takeTick()) {
       return;
     }
     long nowMs = clockMs.getAsLong();
@@ -112,7 +109,7 @@ public final class ReachabilityMonitor {
       excusedUntilMs = nowMs + EXCUSED_MS;
     }
     tellOwners(nowMs);
-    reports.values().removeIf(report -> nowMs - report.atMs > EXPIRY_MS);
+    reports.values().removeIf(report -> nowMs - report.atMs > HEARD_MS);
     long complaining =
         replicas.leading().isEmpty()
             ? 0
@@ -132,7 +129,7 @@ public final class ReachabilityMonitor {
   }
 
   private void tellOwners(long nowMs) {
-    complainedMs.values().removeIf(atMs -> nowMs - atMs > EXPIRY_MS);
+    complainedMs.values().removeIf(atMs -> nowMs - atMs > HEARD_MS);
     Map<Long, List<Long>> clientsByOwner = new TreeMap<>();
     for (Complaint each : complainedMs.keySet()) {
       clientsByOwner.computeIfAbsent(each.node, first -> new ArrayList<>()).add(each.client);

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.support.Cadence;
 
 /**
  * Sends workers to the neighbour whose events are oldest. A worker watches only a few nodes, so
@@ -19,18 +20,16 @@ final class Referrals {
   /** Each referral may cost the neighbour a new link. */
   private static final long SPACING_MS = 200;
 
-  /** As often as nodes ping each other, so that it takes no further packets. */
-  private static final long ANNOUNCE_MS = PeerTable.PING_MS;
-
   private record Heard(String address, long oldestAgeMs, long atMs) {}
 
   private final Map<Long, Heard> backlogs = new LinkedHashMap<>();
   private final PeerTable peers;
   private final LongSupplier clockMs;
 
-  private long announcedMs = Long.MIN_VALUE / 2;
+  /** As often as nodes ping each other, so that it takes no further packets. */
+  private final Cadence announcements = new Cadence(PeerTable.PING_MS);
 
-  private long referredMs = Long.MIN_VALUE / 2;
+  private final Cadence referrals = new Cadence(SPACING_MS);
 
   Referrals(PeerTable peers, LongSupplier clockMs) {
     this.peers = peers;
@@ -40,9 +39,7 @@ final class Referrals {
   /** Tells the neighbours of this node's backlog, if it has one. */
   void announce(long oldestAgeMs, Set<Long> neighbours) {
     long nowMs = clockMs.getAsLong();
-    if (oldestAgeMs > LEAD_MS && nowMs - announcedMs >= ANNOUNCE_MS) {
-
-      announcedMs = nowMs;
+    if (oldestAgeMs > LEAD_MS && announcements.take(nowMs)) {
       neighbours.stream()
           .filter(peers::live)
           .forEach(neighbour -> peers.send(neighbour, new PeerMessage.Backlog(oldestAgeMs)));
@@ -57,11 +54,11 @@ final class Referrals {
   /** The address that the next offer should name, or empty. */
   String next(long ownOldestAgeMs) {
     long nowMs = clockMs.getAsLong();
-    if (nowMs - referredMs < SPACING_MS) {
+    if (!referrals.take(nowMs)) {
       return "";
     }
-    referredMs = nowMs;
-    backlogs.values().removeIf(heard -> nowMs - heard.atMs > 2 * ANNOUNCE_MS);
+
+    backlogs.values().removeIf(heard -> nowMs - heard.atMs > PeerTable.LIVE_MS);
     return backlogs.values().stream()
         .filter(heard -> heard.oldestAgeMs > ownOldestAgeMs + LEAD_MS)
         .max(Comparator.comparingLong(Heard::oldestAgeMs))

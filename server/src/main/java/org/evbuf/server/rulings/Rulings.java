@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.store.IncrementalSnapshot;
 import org.evbuf.server.store.Item;
+import org.evbuf.server.support.Invariant;
 
 /** The rulings that a group has made as a judge. They are part of its replicated state. */
 public final class Rulings {
@@ -66,7 +67,11 @@ public final class Rulings {
 
     @Override
     public void write(ByteBuf out) {
+      int start = out.writerIndex();
       CODEC.write(out.writeByte(itemKind), saved());
+      Invariant.check(
+          out.writerIndex() - start <= ITEM_HEAD_BYTES + SPAN_SNAPSHOT_BYTES * size(),
+          "rulings outgrew their room in a checkpoint");
     }
   }
 
@@ -117,6 +122,9 @@ public final class Rulings {
         bySlot.remove(item.slot);
       }
     }
+    Invariant.check(
+        spanCount == bySlot.values().stream().mapToInt(OfSlot::size).sum(),
+        "rulings are miscounted");
   }
 
   RuledSpans of(Slot slot) {
@@ -157,10 +165,11 @@ public final class Rulings {
   public Item read(ByteBuf in) {
     Saved saved = CODEC.read(in);
     OfSlot item = bySlot.computeIfAbsent(saved.slot, OfSlot::new);
-    spanCount += saved.spans.size() - item.size();
+    spanCount -= item.size();
     item.spans.clear();
     item.pledges.clear();
     saved.spans.forEach(item::add);
+    spanCount += item.size();
     return item;
   }
 }

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -15,7 +14,6 @@ final class BlockCache {
   static final int ABSENT = -1;
 
   private static final int MAX_SLAB_BYTES = 1 << 20;
-  private static final long FREE = -1;
   private static final long FILLING = -2;
 
   private final Disk disk;
@@ -32,7 +30,7 @@ final class BlockCache {
     blockBytes = sizes.readBlockBytes();
     slabSlots = Math.max(1, Math.min(MAX_SLAB_BYTES / blockBytes, sizes.cacheBlocks() / 2));
     keys = new long[sizes.cacheBlocks() / slabSlots * slabSlots];
-    Arrays.fill(keys, FREE);
+
     slots.defaultReturnValue(ABSENT);
   }
 

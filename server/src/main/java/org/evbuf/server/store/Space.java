@@ -272,12 +272,13 @@ public final class Space {
    * Whether payloads may be fetched. A late copy is the rest of an entry that an owner has
    * admitted, and gets the same room, but for the segment that grants need. No owner has seen to
    * the room for a repair, or for an overfull node's copies. So those must leave that alone, and
-   * also that for completing events. The copies' open segment counts as taken already.
+   * also that for completing events. The copies' open segment counts as taken already, but an
+   * overfull node has nowhere else to collect its log's segment to.
    *
    * @param lackingBytes all that the replica lacks
    */
   public boolean fitsCopies(long lackingBytes, boolean repair) {
-    return lackingBytes <= store.copyRoomBytes()
+    return (lackingBytes <= store.copyRoomBytes() && (repair || !overfull))
         || ((repair || overfull)
             ? headroomBytes() > 0 && roomForBegunBytes() > 0
             : fitsLateCopies());

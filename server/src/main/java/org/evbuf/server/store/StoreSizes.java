@@ -84,6 +84,11 @@ public record StoreSizes(
     return Math.min(2 * Decision.MAX_EXTRA_BYTES, segmentBytes / 32);
   }
 
+  /** What a fetch, or a second try at damaged copies, reads at once. */
+  public int batchBytes() {
+    return 4 * chunkBytes;
+  }
+
   /** How many events the loop changes in one step: about as much work as writing a few chunks. */
   public int stepEvents() {
     return Math.max(2, chunkBytes / 128);

@@ -13,7 +13,7 @@ import org.evbuf.protocol.net.Digests;
 /**
  * Takes the fingerprints that tell a repeat from a conflict: NH and then Polymur, under a group's
  * secret key. Whoever lacks the key can't make two values collide, so neither it nor a fingerprint
- * may reach a client. Any thread may use it. See journal/fingerprints.md.
+ * may reach a client. Any thread may use it. See journal/decisions/fingerprints.md.
  */
 public final class Fingerprinter {
   /** Polymur alone is quicker over a shorter value. */

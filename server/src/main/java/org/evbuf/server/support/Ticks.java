@@ -5,8 +5,8 @@ package org.evbuf.server.support;
  *
  * <p>Ticks fall on multiples of the time of day, and are numbered by it. So nodes whose clocks
  * agree send their routine messages together, and each wakes once for all its neighbours'. A
- * wake-up costs several times the message (journal/cost-of-an-event.md). Clocks that disagree cost
- * only that.
+ * wake-up costs several times the message (journal/decisions/cost-of-an-event.md). Clocks that
+ * disagree cost only that.
  */
 public final class Ticks {
   public static final int TICK_MS = 25;

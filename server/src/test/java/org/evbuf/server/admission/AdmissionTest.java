@@ -3,6 +3,7 @@ package org.evbuf.server.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,7 +15,9 @@ import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.RecentCounts.Count;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
@@ -28,6 +31,7 @@ import org.evbuf.server.support.Ticks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Puts that come faster than the disk takes them. */
 class AdmissionTest {
@@ -228,6 +232,21 @@ class AdmissionTest {
   }
 
   @Test
+  void whatIsShedInTheReadoutsIsReportedAsShed() {
+    overload(1500);
+    saturate();
+    assertThat(held(0, 0, manyEvents(1))).endsWith(FULL);
+    pass(1000);
+    NodeReport report = ((Reply.Description) node.call(new Request.Describe())).report();
+    assertThat(
+            Arrays.stream(report.recent().decode())
+                .mapToLong(second -> second[Count.SHED_FRAGMENTS.ordinal()])
+                .sum())
+        .isPositive()
+        .isEqualTo(report.counters().refusedFragments());
+  }
+
+  @Test
   void whatADeadReadoutOwesHoldsNothingBackForLong() {
     overload(1500);
     saturate();
@@ -251,6 +270,23 @@ class AdmissionTest {
     }
     pass(1000);
     assertThat(held(0, 0, 300)).containsExactly(TAKEN);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/node-idles-while-it-sheds.md",
+      withExceptions = AssertionError.class)
+  void whatIsPastItsDeadlineIsOwedNoLonger() {
+    node = LoneNode.formed(1 << 20, RunSettings.of(2).withRangeWidth(1 << 20));
+    overload(1500);
+    saturate();
+    int waitedMs = 2_600;
+    assertThat(held(0, waitedMs, manyEvents(1))).startsWith(TAKEN).endsWith(FULL);
+    for (int ageMs = waitedMs; ageMs < 5_000; ageMs += 400) {
+      held(0, 0, ageMs + 10_000);
+      pass(400);
+    }
+    assertThat(held(0, 0, 300)).as("a new event, once those have expired").containsExactly(TAKEN);
   }
 
   @Test

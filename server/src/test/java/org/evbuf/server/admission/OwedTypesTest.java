@@ -22,7 +22,7 @@ class OwedTypesTest {
       if (!owed.isTaken(event)) {
         owed.take(1, event, type, false);
       }
-      owed.count(new FragmentTable(table), 0, true, 1_000);
+      owed.count(new FragmentTable(table), 0, true, 1_000, 1_000);
     }
   }
 

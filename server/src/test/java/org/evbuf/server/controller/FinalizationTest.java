@@ -7,6 +7,7 @@ import org.evbuf.protocol.NodeRelease;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.wire.Release;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class FinalizationTest {
@@ -15,10 +16,19 @@ class FinalizationTest {
 
   private final ModelCluster cluster = ModelCluster.formed(4);
 
+  @BeforeEach
+  void aNewClusterReachesTheLevelOfItsReleaseWithoutAnOrder() {
+    report(Release.OWN, OLD, 1, 2, 3, 4);
+    assertThat(levels()).containsExactly(OLD, OLD);
+  }
+
   private void upgrade(int diskLevel, long... nodes) {
+    report(new Release("next", OLD, NEW), diskLevel, nodes);
+  }
+
+  private void report(Release release, int diskLevel, long... nodes) {
     for (long node : nodes) {
-      cluster.releases.put(
-          node, new NodeRelease(new Release("next", OLD, NEW), diskLevel, List.of()));
+      cluster.releases.put(node, new NodeRelease(release, diskLevel, List.of()));
     }
     cluster.settle();
   }

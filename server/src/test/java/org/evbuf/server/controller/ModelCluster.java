@@ -252,6 +252,7 @@ final class ModelCluster {
         List.of(),
         new NodeReport.Kin(erased.getOrDefault(node.id(), List.of()), "", Boot.UNKNOWN),
         DroppedPuts.NONE,
-        releases.getOrDefault(node.id(), NodeRelease.PLAIN));
+        releases.getOrDefault(node.id(), NodeRelease.PLAIN),
+        NodeReport.Flow.NONE);
   }
 }

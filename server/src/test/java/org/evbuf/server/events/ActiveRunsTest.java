@@ -5,8 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunRecord;
@@ -39,16 +44,60 @@ class ActiveRunsTest extends GroupFixture {
   }
 
   @Test
+  void norDoTheyAddToAClaim() {
+    assertRunsAddLittleTo(100_000, () -> machine.index.ready.first(Optional.empty()));
+  }
+
+  @Test
+  void norToAnOffer() {
+    assertRunsAddLittleTo(100_000, () -> selector.waiting(Queue.READY, Optional.empty()));
+    assertThat(selector.waiting(Queue.READY, Optional.empty())).isEqualTo(2_048);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "journal/bugs/runs-with-events-slow-every-tick.md",
       withExceptions = AssertionError.class)
-  void norDoTheyAddToAClaim() {
-    fill(0);
-    long aloneNs = cpuOfNs(100_000, () -> machine.index.ready.first(Optional.empty())) / 100;
-    fillRuns(RUN + 1, 2_048);
+  void norToAReport() {
+    RunSurvey survey = new RunSurvey(machine, 1);
+    assertRunsAddLittleTo(
+        1_000,
+        () ->
+            survey.usedRuns(Set.of()).forEach(run -> survey.describe(run, 0, 0, Optional.empty())));
+  }
 
-    assertThat(cpuOfNs(1_000, () -> machine.index.ready.first(Optional.empty())))
-        .isLessThan(10 * aloneNs);
+  /** A few runs take the same path through the code as many, which a lone one doesn't. */
+  private void assertRunsAddLittleTo(int times, Runnable work) {
+    fill(0);
+    fillRuns(RUN + 1, 4);
+    work.run();
+    long fewNs = cpuOfNs(times, work);
+    fillRuns(5, 2_048);
+    // The first call counts the runs that have changed.
+    work.run();
+
+    assertThat(cpuOfNs(times, work)).isLessThan(10 * fewNs);
+  }
+
+  @Test
+  void claimsAmongManyRunsGoByTurnsAcrossHeadStarts() {
+    Random random = new Random(1);
+    Map<Long, Long> turnsByRun = new HashMap<>();
+    for (long run = RUN + 1; run <= 200; run++) {
+      RunSettings settings = SETTINGS.withHeadStartMs(1_010 * random.nextInt(4));
+      propose(new Command.Configure(new RunConfig(run, settings, 1, 0, 1, false, List.of())));
+      propose(Machines.putOf(run, fragment(0, 0, "").table()));
+      propose(Machines.putOf(run, fragment(0, 1, "").table()));
+      turnsByRun.put(run, machine.index.ready.turnMs(machine.index.find(run, 0)));
+      pass(50);
+    }
+
+    while (!turnsByRun.isEmpty()) {
+      assertThat(selector.waiting(Queue.READY, Optional.empty())).isEqualTo(turnsByRun.size());
+      long firstMs = Collections.min(turnsByRun.values());
+      assertThat(turnsByRun.remove(grant(Queue.READY).run())).isEqualTo(firstMs);
+      machine.index.active.checkNext();
+    }
   }
 
   @Test

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Optional;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.NodeReport;
+import org.evbuf.protocol.Queue;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which claims an owner reports as held without end. */
 class OverdueClaimsTest extends GroupFixture {
@@ -58,6 +60,28 @@ class OverdueClaimsTest extends GroupFixture {
     assertThat(survey.describe(RUN, 0, 2, Optional.empty()).unusuallyOverdue()).isEmpty();
     pass(2_000);
     assertThat(survey.describe(RUN, 0, 2, Optional.empty()).unusuallyOverdue()).hasSize(1);
+  }
+
+  @Test
+  void claimWhoseAnswerMayHaveDiedWithItsOwnerBlamesNoWorker() {
+    leaseMs = 60_000;
+    fill(3);
+    pass(1_000);
+    claim(4711, 1);
+    pass(500);
+    survey = new RunSurvey(machine, 1);
+    pass(21_000);
+    assertThat(survey.describe(RUN, 0, 2, Optional.empty()).overdue()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/checkpoint-drops-a-workers-name.md")
+  void ownerThatGotTheClaimInACheckpointNamesItsWorker() {
+    fill(3);
+    propose(new Command.Claim(Queue.READY, leaseMs, 4711, List.of(event(3).key()), "farm17"));
+    changeOwner(0);
+    survey = new RunSurvey(machine, 1);
+    assertThat(afterRenewingFor(21)).map(NodeReport.Overdue::name).containsExactly("farm17");
   }
 
   @Test

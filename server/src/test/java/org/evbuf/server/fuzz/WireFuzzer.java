@@ -25,7 +25,7 @@ import org.evbuf.server.peer.Packet;
 public final class WireFuzzer {
   private static final List<Class<?>> TYPES =
       List.of(Call.class, Response.class, ClusterMap.class, Packet.class);
-  private static final List<Codec<?>> CODECS = TYPES.stream().<Codec<?>>map(Codec::of).toList();
+  private static final List<Codec<?>> CODECS = TYPES.stream().<Codec<?>>map(Codec::ofUnit).toList();
 
   private WireFuzzer() {}
 
@@ -51,7 +51,7 @@ public final class WireFuzzer {
 
   private static <T> byte[] seed(int kind, Class<T> type, Nonsense nonsense) {
     ByteBuf seed = Unpooled.buffer().writeByte(kind);
-    Codec.of(type).write(seed, nonsense.of(type));
+    Codec.ofUnit(type).write(seed, nonsense.of(type));
     return ByteBufUtil.getBytes(seed);
   }
 

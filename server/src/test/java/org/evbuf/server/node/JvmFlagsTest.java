@@ -1,7 +1,10 @@
 package org.evbuf.server.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,6 +29,23 @@ class JvmFlagsTest {
   void onlyALargeHeapBeginsAtItsCeiling() {
     assertThat(JvmFlags.generationFlags(2, 2048, 1)).contains("-XX:InitialRAMPercentage=50");
     assertThat(JvmFlags.generationFlags(10, 512, 1)).contains("-Xms64m");
+  }
+
+  @Test
+  void aLargeNodeReturnsWhatTheCLibraryKeepsIfItsJavaCan() throws IOException {
+    Process java =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-XX:+PrintFlagsFinal",
+                "-version")
+            .redirectErrorStream(true)
+            .start();
+    boolean able =
+        new String(java.getInputStream().readAllBytes(), UTF_8).contains("TrimNativeHeapInterval");
+
+    assertThat(JvmFlags.of(35L << 30, 1, true).contains("-XX:TrimNativeHeapInterval=10000"))
+        .isEqualTo(able);
+    assertThat(JvmFlags.trimFlags(512)).isEmpty();
   }
 
   @Test

@@ -85,7 +85,7 @@ public final class Main implements Callable<Integer> {
       names = "--upgrade-to",
       paramLabel = "DIR",
       description =
-          "Between the faults, roll to this unpacked release, back, there again, and finalize.")
+          "With --release: between the faults, roll to this unpacked release, back, there again, and finalize.")
   @Nullable Path upgradeTo;
 
   @Option(names = "--help", usageHelp = true, description = "Show this.")

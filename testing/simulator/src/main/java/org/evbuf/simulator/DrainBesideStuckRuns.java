@@ -142,7 +142,12 @@ final class DrainBesideStuckRuns {
         archived = ledger.archived();
         movedMs = simulation.timeline().nowMs();
       } else if (simulation.timeline().nowMs() - movedMs > Simulation.PATIENCE_MS) {
-        throw new Violation(EVERY_EVENT_FINISHES, "beside %s, a run stays at %s", plan, ledger);
+        throw new Violation(
+            EVERY_EVENT_FINISHES,
+            "beside %s, with an index of %,d bytes, a run stays at %s",
+            plan,
+            simulation.cluster().layout().indexBytes(),
+            ledger);
       }
       simulation.timeline().runFor(500);
     }

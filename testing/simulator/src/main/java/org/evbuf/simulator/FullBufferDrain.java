@@ -53,9 +53,6 @@ final class FullBufferDrain {
   }
 
   void demand(boolean withShares) {
-    if (withShares) {
-      outwaitTheLoadBefore();
-    }
     int subdetectors = random.between(2, 6);
     // Deleted events hold room for their retry window, which must be within the patience.
     RunSettings settings =
@@ -69,7 +66,15 @@ final class FullBufferDrain {
                     : TriggerTypes.NONE);
     List<Long> runs =
         LongStream.range(FIRST_RUN, FIRST_RUN + random.between(1, 3)).boxed().toList();
-    runs.forEach(run -> simulation.insist(() -> simulation.operator().openRun(run, settings)));
+    RunSettings fitting =
+        runs.size() > simulation.cluster().layout().mostTypedRuns()
+            ? settings.withTypes(TriggerTypes.NONE)
+            : settings;
+    runs.forEach(run -> simulation.insist(() -> simulation.operator().openRun(run, fitting)));
+    if (withShares) {
+      // Only now, since opening them takes so much of the smallest index that it passes for growth.
+      outwaitTheLoadBefore();
+    }
     // With the ends of segments that its fragments may leave unused, an event fits one segment.
     int eventBytes = simulation.cluster().layout().sizes().segmentBytes() * 5 / 8;
     OrderedLoad load =

@@ -103,7 +103,8 @@ public final class Trial {
             simulation.timeline(),
             random.fork(),
             role -> simulation.newClient(role, random.oneOf(300, 1_500, 5_000)),
-            simulation.cluster().layout().sizes().segmentBytes() / 2);
+            simulation.cluster().layout().sizes().segmentBytes() / 2,
+            simulation.cluster().layout().mostTypedRuns());
     Faults faults = new Faults(simulation, workload);
     Runnable endFalseConditions =
         random.chance(0.5)

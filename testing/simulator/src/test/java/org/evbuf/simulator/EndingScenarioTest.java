@@ -59,9 +59,20 @@ public class EndingScenarioTest {
 
     scenario.pass(3_000);
     assertThat(record().settings().blocks().closed()).isEqualTo(2);
-    assertThat(record().settings().endings()).isEmpty();
+    assertThat(record().openEndings()).isEmpty();
     assertThat(put(50, 1)).isEqualTo(Answer.EVENT_CLOSED);
     assertThat(put(200, 1)).isEqualTo(Answer.SAVED);
+  }
+
+  @Test
+  void aBlocksEndingMayBeRepeatedAfterItsRunHasEndedEarlier() {
+    scenario = new Scenario(3, RunSettings.of(2).withBlockSize(BLOCK));
+    assertThat(end(Ending.ofBlock(0, 50, WAIT))).isEqualTo(Answer.OK);
+    assertThat(end(Ending.ofRun(40, WAIT.multipliedBy(4)))).isEqualTo(Answer.OK);
+    scenario.pass(8_000);
+
+    assertThat(end(Ending.ofBlock(0, 50, WAIT))).isEqualTo(Answer.OK);
+    assertThat(end(Ending.ofBlock(0, 30, WAIT))).isEqualTo(Answer.INVALID);
   }
 
   @Test

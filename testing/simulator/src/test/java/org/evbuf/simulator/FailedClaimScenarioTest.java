@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
+import org.evbuf.client.Verdict;
 import org.evbuf.client.WorkOptions;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Queue;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.params.LongRangeSource;
 
 /** Claims that end without a verdict, and the time that they take to. */
@@ -265,6 +267,39 @@ class FailedClaimScenarioTest {
 
     assertThat(begun).filteredOn(event -> event >= suspects).hasSize(EVENTS);
     assertThat(begun).filteredOn(event -> event < suspects).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/suspects-drain-one-at-a-time.md",
+      withExceptions = AssertionError.class)
+  void aWorkerThatSurvivesItsSuspectsTakesSeveralAtOnce() {
+    LongStream.range(0, EVENTS).forEach(scenario::save);
+    for (int death = 1; death <= 2; death++) {
+      for (int held = 0, tries = 0; held < EVENTS && tries < EVENTS; tries++) {
+        held += scenario.claim(BATCH.withMax(EVENTS).withWorker(death)).size();
+      }
+      scenario.pass(5_000);
+    }
+
+    List<CompletableFuture<Verdict>> begun = new ArrayList<>();
+    scenario
+        .simulation
+        .newClient(Role.WORKER)
+        .unchecked()
+        .workAsync(
+            WorkOptions.of(Queue.READY, EVENTS),
+            claim -> {
+              CompletableFuture<Verdict> verdict = new CompletableFuture<>();
+              begun.add(verdict);
+              return verdict;
+            });
+    for (int second = 0; second < EVENTS / 4; second++) {
+      scenario.pass(1_000);
+      List.copyOf(begun).forEach(verdict -> verdict.complete(Verdict.keep("passed")));
+    }
+
+    assertThat(begun.size()).isEqualTo(EVENTS);
   }
 
   private List<Long> quarantined() {

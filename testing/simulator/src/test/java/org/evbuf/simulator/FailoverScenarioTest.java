@@ -10,10 +10,12 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Call;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Response;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.Pending;
 import org.evbuf.simulator.world.Network;
@@ -53,6 +55,32 @@ class FailoverScenarioTest {
   void itAlwaysIs() {
     assertThat(Failovers.FIRST).allMatch(FailoverScenarioTest::isQuick);
     assertThat(failovers(61, 600).allMatch(FailoverScenarioTest::isQuick)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/dead-nodes-groups-split-unevenly.md",
+      withExceptions = AssertionError.class)
+  void theSurvivorsShareADeadNodesGroupsThoughOneWasALittleLate() {
+    Simulation simulation = new Simulation(1, Layout.of(3, 10), null);
+    Scenario scenario = new Scenario(simulation, RunSettings.of(1).withRangeWidth(1));
+    List<SimNode> nodes = scenario.cluster.nodes();
+    scenario.pass(5_000);
+    simulation.network().lag(nodes.get(2).host(), 20);
+    for (long event = 0; event < 300; event++) {
+      scenario.readout.put(key(event, 0), new byte[100]);
+      scenario.pass(10);
+    }
+    nodes.get(0).cutPower();
+    scenario.pass(3_000);
+
+    assertThat(nodes.subList(1, 3))
+        .map(
+            node ->
+                node.report().replicas().stream()
+                    .filter(each -> each.owner() && each.group() != ClusterMap.CONTROLLER)
+                    .count())
+        .allMatch(owned -> owned >= 14 && owned <= 16);
   }
 
   private static final class Failovers {

@@ -37,9 +37,9 @@ import org.evbuf.simulator.world.Violation;
 
 /**
  * Real nodes and clients in the simulator, charged for CPU, through two bursts and one kind of
- * trouble. It shows what a rule of flow control is worth: see journal/flow-rules.md. Ranges and
- * byte limits are a sixteenth of their real size. To print a table: {@code FlowModel SEED
- * [CASE...]}.
+ * trouble. It shows what a rule of flow control is worth: see journal/measurements/flow-rules.md.
+ * Ranges and byte limits are a sixteenth of their real size. To print a table: {@code FlowModel
+ * SEED [CASE...]}.
  */
 final class FlowModel {
 

@@ -187,25 +187,43 @@ public class LostPayloadScenarioTest {
 
   @Test
   public void theLastIntactCopyStaysWithAMember() {
+    saveTheFirstWhereNoCacheKeepsIt(5);
+    scenario.pass(30_000);
+
+    SimNode away = rotAllDisksButOneThatIsAway();
+
+    assertThat(members().learners()).contains(away.report().id());
+    assertThat(scenario.scanAll().answer()).isEqualTo(Answer.DAMAGED);
+    assertThatItMendsTheOthers(away);
+  }
+
+  /** One voter may fetch from the other's cache, if their scrubs are far enough apart. */
+  @Test
+  void theLastIntactDiskIsDroppedOnlyIfACacheHasMendedTheOthers() {
     saveEventsOnDiskOnly(5);
+
+    SimNode away = rotAllDisksButOneThatIsAway();
+
+    List<SimNode> rest = holders();
+    rest.forEach(SimNode::kill);
+    rest.forEach(SimNode::start);
+    scenario.pass(10_000);
+    assertThat(scenario.scanAll().answer())
+        .isEqualTo(members().includes(away.report().id()) ? Answer.DAMAGED : Answer.OK);
+    assertThatItMendsTheOthers(away);
+  }
+
+  private SimNode rotAllDisksButOneThatIsAway() {
     SimNode away = scenario.followersOf(0).get(0);
     away.kill();
     holders().stream().filter(node -> node != away).forEach(node -> node.disk().rot(VALUE));
-
     scenario.pass(120_000);
-
-    assertThat(members().learners()).contains(away.report().id());
-    assertThatItMendsTheOthers(away);
+    return away;
   }
 
   @Test
   void aVoterWhoseLastWordWasThatItHasAllIsReplacedAndKeepsItsCopy() {
-    saveTheFirst(4, 3);
-    // The scrub reads these next, which takes the first out of the cache.
-    for (int event = 1; event < EVENTS; event++) {
-      assertThat(scenario.put(event, 0, new byte[8_000])).isEqualTo(Answer.SAVED);
-    }
-    restartAfterACheckpoint();
+    saveTheFirstWhereNoCacheKeepsIt(4);
     scenario.pass(20_000); // Between two of its passes.
     SimNode away = scenario.followersOf(0).get(0);
     away.kill();
@@ -640,6 +658,15 @@ public class LostPayloadScenarioTest {
     saveEvents(nodes, 3);
     restartAfterACheckpoint();
     scenario.pass(30_000);
+  }
+
+  private void saveTheFirstWhereNoCacheKeepsIt(int nodes) {
+    saveTheFirst(nodes, 3);
+    // The scrub reads these next, which takes the first out of the cache.
+    for (int event = 1; event < EVENTS; event++) {
+      assertThat(scenario.put(event, 0, new byte[8_000])).isEqualTo(Answer.SAVED);
+    }
+    restartAfterACheckpoint();
   }
 
   private void restartAfterACheckpoint() {

@@ -3,12 +3,17 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.evbuf.protocol.Limits;
+import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Response;
 import org.evbuf.protocol.net.MemoryBudget.Use;
 import org.evbuf.simulator.OverloadModel.Case;
 import org.evbuf.simulator.OverloadModel.Result;
 import org.evbuf.simulator.OverloadModel.Shape;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Network;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -153,8 +158,36 @@ public class OverloadScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "journal/bugs/modelled-claims-are-not-shrunk.md",
+      withExceptions = AssertionError.class)
+  void claimsAreShrunkLikeTheirFragments() {
+    AtomicLong mostBytes = new AtomicLong();
+    Network.Tap claims =
+        (from, to, message) -> {
+          if (message instanceof Response response
+              && response.reply() instanceof Reply.Claimed claimed) {
+            mostBytes.accumulateAndGet(claimed.fragments().rows().valueBytes(), Math::max);
+          }
+        };
+    OverloadModel.run(1, DENSE.load, model -> model.simulation.network().tap(claims));
+    assertThat(mostBytes).hasValueLessThanOrEqualTo(Limits.MAX_BATCH_BYTES / Models.SHRINK);
+  }
+
+  @Test
   void withAReadoutThatDies() {
     assertLevelsOff(DYING);
+  }
+
+  /** One run in six gets there by chance, but not all of these. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/overload-with-a-dead-readout-misses-its-rate.md",
+      withExceptions = AssertionError.class)
+  void thenSavesAThousandEventsASecond() {
+    for (long seed = 1; seed <= 5; seed++) {
+      assertThat(DYING.run(seed).wholePerS()).isGreaterThan(1_000);
+    }
   }
 
   @Test

@@ -40,7 +40,7 @@ class PlantedBugTest {
   /**
    * Code to run at the start of a method, in Javassist's Java: {@code $1} is the first argument.
    */
-  private record Patch(String type, String method, String code) {}
+  record Patch(String type, String method, String code) {}
 
   /** A public test that must fail, and what its complaint contains. */
   private record Catcher(Class<?> type, String method, String complaint) {}
@@ -520,7 +520,9 @@ if (!old.isEmpty()) return giveUp($1, old, org.evbuf.protocol.Incomplete.SPACE, 
       return;
     }
     Method trial =
-        plant(bug).loadClass(Trial.class.getName()).getMethod("run", long.class, Consumer.class);
+        plant(bug.patches)
+            .loadClass(Trial.class.getName())
+            .getMethod("run", long.class, Consumer.class);
     long last = lastCatchingSeed(bug);
 
     Optional<Catch> caught = catchOf(trial, last).or(() -> search(trial));
@@ -559,7 +561,7 @@ if (!old.isEmpty()) return giveUp($1, old, org.evbuf.protocol.Incomplete.SPACE, 
 
   /** For a bug that needs so many things at once that too few seeds would show it. */
   private static void failsItsScenario(Bug bug, Catcher catcher) throws Exception {
-    Class<?> type = plant(bug).loadClass(catcher.type.getName());
+    Class<?> type = plant(bug.patches).loadClass(catcher.type.getName());
     Object test = type.getConstructor().newInstance();
 
     assertThatThrownBy(() -> type.getMethod(catcher.method).invoke(test))
@@ -567,9 +569,9 @@ if (!old.isEmpty()) return giveUp($1, old, org.evbuf.protocol.Incomplete.SPACE, 
         .hasMessageContaining(catcher.complaint);
   }
 
-  private static ClassLoader plant(Bug bug) throws NotFoundException, CannotCompileException {
+  static ClassLoader plant(List<Patch> patches) throws NotFoundException, CannotCompileException {
     ClassPool classes = new ClassPool(true);
-    for (Patch patch : bug.patches) {
+    for (Patch patch : patches) {
       CtClass type =
           classes.get(
               (patch.type.startsWith("client.") ? "org.evbuf." : "org.evbuf.server.") + patch.type);

@@ -471,8 +471,13 @@ class RestartScenarioTest {
     seed.disk().wipe();
     seed.start();
     scenario.pass(500);
-    Runnable unstall = seed.disk().stall();
     heal.run();
+    // It takes no packet of the cluster's level until it has marked its file.
+    for (int ms = 0; seed.report().release().diskLevel() < scenario.cluster.map().level(); ms++) {
+      assertThat(ms).isLessThan(5_000);
+      scenario.pass(1);
+    }
+    Runnable unstall = seed.disk().stall();
     scenario.pass(5_000);
     assertThat(scenario.cluster.map().node(seed.report().id())).isPresent();
 

@@ -5,6 +5,7 @@ import static org.evbuf.simulator.FullBuffer.ROUND_MS;
 import static org.evbuf.simulator.FullBuffer.ids;
 import static org.evbuf.simulator.Scenario.RUN;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -168,29 +169,38 @@ public class RoomGrantScenarioTest {
   }
 
   @Test
-  void aSlowReadoutIsNeverBlamedBetweenItsResends() {
-    fill(SETTINGS);
-    assertThatItIsNotBlamedFor(60);
+  void aReadoutThatResendsEveryNineSecondsIsNeverBlamed() {
+    assertThat(secondsBlamed(9)).isEmpty();
   }
 
-  /** In so long, its resends meet the owner's periods in every phase. */
+  @Test
+  void aSlowerOneIsBlamedOnlyOnce() {
+    List<Integer> blamed = secondsBlamed(12);
+    assertThat(blamed).allMatch(second -> second < blamed.get(0) + 3);
+  }
+
   @Test
   @ExpectedToFail(
       value = "journal/bugs/slow-readout-is-blamed-once.md",
       withExceptions = AssertionError.class)
-  void norLaterOn() {
-    fill(SETTINGS);
-    assertThatItIsNotBlamedFor(180);
+  void aSlowReadoutIsNeverBlamedBetweenItsResends() {
+    assertThat(secondsBlamed(12)).isEmpty();
   }
 
-  private void assertThatItIsNotBlamedFor(int seconds) {
-    for (int second = 0; second < seconds; second++) {
-      if (second % 12 == 0) {
+  /** In three minutes, the resends meet the owner's periods in every phase. */
+  private List<Integer> secondsBlamed(int resendS) {
+    fill(SETTINGS);
+    List<Integer> blamed = new ArrayList<>();
+    for (int second = 0; second < 180; second++) {
+      if (second % resendS == 0) {
         assertThat(put(0, LATE, 30_000)).isEqualTo(Answer.FULL);
       }
       scenario.pass(1_000);
-      assertThat(buffer.holdup(RUN).isOffering(LATE)).as("in second " + second).isTrue();
+      if (!buffer.holdup(RUN).isOffering(LATE)) {
+        blamed.add(second);
+      }
     }
+    return blamed;
   }
 
   @Test

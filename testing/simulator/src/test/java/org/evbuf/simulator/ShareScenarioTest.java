@@ -38,10 +38,12 @@ public class ShareScenarioTest {
   @Test
   public void aWaitingRunStopsOnlyItself() {
     start(12, RunSettings.of(1).withRangeWidth(4));
-    while (!signalOf(RUN).busy()) {
+    BusySignal signal = signalOf(RUN);
+    for (; !signal.busy(); signal = signalOf(RUN)) {
       assertThat(putNext()).as("an obedient trigger's put").isEqualTo(Answer.SAVED);
     }
-    assertThat(signalOf(RUN).cause()).isEqualTo(BusySignal.Cause.SHARE);
+    assertThat(signal.cause()).isEqualTo(BusySignal.Cause.SHARE);
+    assertThat(signalOf(RUN).cause()).as("asked again").isEqualTo(BusySignal.Cause.SHARE);
     fillShare();
     assertOthersGoOn();
 

@@ -8,8 +8,8 @@ import org.evbuf.simulator.world.Timeline;
 
 /**
  * Gives nodes the speeds of rented machines, whose hosts take CPU away for seconds at a time. The
- * tables are from the bursts in journal/five-hundred-nodes.md. A seed gives the same speeds at the
- * same times, whatever the nodes do.
+ * tables are from the bursts in journal/measurements/five-hundred-nodes.md. A seed gives the same
+ * speeds at the same times, whatever the nodes do.
  */
 final class SharedHosts {
   private static final double[] QUANTILES = {0, 0.1, 0.25, 0.5, 0.75, 0.9, 0.97, 0.99, 1};

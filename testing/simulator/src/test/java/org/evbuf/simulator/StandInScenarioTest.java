@@ -232,6 +232,8 @@ class StandInScenarioTest {
       long run = ++last;
       simulation.insist(() -> simulation.operator().openRun(run, JudgedSlot.SETTINGS));
       scenario.pass(100);
+      // A run that waits only briefly has not found the home full.
+      scenario.pass(homeHasLogged(run) ? 0 : 5_000);
     }
     return last;
   }

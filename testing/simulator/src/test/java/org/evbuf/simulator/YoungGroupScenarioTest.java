@@ -42,8 +42,8 @@ class YoungGroupScenarioTest {
     scenario.cluster.addNodes(1);
     passUntil(() -> scenario.cluster.map().groups().size() > group);
     List<SimNode> founders = record().target().stream().map(this::nodeOf).toList();
-    SimNode late = founders.get(1);
-    SimNode dead = founders.get(2);
+    SimNode late = lateAmong(founders);
+    SimNode dead = founders.get(late == founders.get(1) ? 2 : 1);
     long deadId = dead.report().id();
     late.cutPower();
     drain(deadId, true);
@@ -73,7 +73,7 @@ class YoungGroupScenarioTest {
     scenario.cluster.addNodes(1);
     passUntil(() -> scenario.cluster.map().groups().size() > group);
     List<SimNode> founders = record().target().stream().map(this::nodeOf).toList();
-    SimNode late = founders.get(1);
+    SimNode late = lateAmong(founders);
     late.cutPower();
     long added = founders.get(0).report().id();
     drain(added, true);
@@ -125,8 +125,8 @@ class YoungGroupScenarioTest {
     passUntil(() -> scenario.cluster.map().groups().size() > group);
     List<SimNode> founders = record().target().stream().map(this::nodeOf).toList();
     SimNode mute = founders.get(0);
-    SimNode late = founders.get(1);
-    SimNode behind = founders.get(2);
+    SimNode late = lateAmong(founders);
+    SimNode behind = founders.get(late == founders.get(1) ? 2 : 1);
     late.cutPower();
     drain(behind.report().id(), true);
     passUntil(() -> !record().members().learners().isEmpty());
@@ -293,6 +293,14 @@ class YoungGroupScenarioTest {
         .filteredOn(replica -> replica.owner())
         .isNotEmpty()
         .allMatch(replica -> Generation.ofTerm(replica.term()) == generationOf(replica.group()));
+  }
+
+  /**
+   * The controller's owner has founded the group by now, so it can't be the one that missed that.
+   */
+  private SimNode lateAmong(List<SimNode> founders) {
+    SimNode controller = scenario.cluster.ownerOf(ClusterMap.CONTROLLER).orElseThrow();
+    return founders.get(controller == founders.get(1) ? 2 : 1);
   }
 
   private long generationOf(int id) {

@@ -367,7 +367,10 @@ final class SlotScheduler {
   private int room() {
     long holds = (long) HOLDS_PER_SLOT * options.slots() - held.size();
     int room = (int) Math.min(slots.free() + ahead - waiting.size(), holds);
-    return Math.max(0, room - calls.stream().mapToInt(call -> call.max).sum());
+    for (PendingClaim call : calls) {
+      room -= call.max;
+    }
+    return Math.max(0, room);
   }
 
   private void refill() {

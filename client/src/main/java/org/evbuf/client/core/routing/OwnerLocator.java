@@ -88,8 +88,15 @@ public final class OwnerLocator {
   }
 
   public String trouble() {
-    return ownerUnknown
-        ? "group " + group + " has no owner"
+    if (ownerUnknown) {
+      return "group " + group + " has no owner";
+    }
+    return ownerIsUp() && owner.usable()
+        ? "group "
+            + group
+            + " gave no result in time. Its owner "
+            + owner.address
+            + " answers, and may be waiting for another node"
         : "group " + group + " was last owned by " + owner.trouble();
   }
 

@@ -58,10 +58,12 @@ public final class ClientContext {
   /** A closed client reports its last refusals first, and only then lets go of its links. */
   public boolean disconnected;
 
+  private final long timeoutMs;
   private volatile boolean closed;
 
   public ClientContext(ClientOptions options, Loop loop, RandomGenerator random) {
     this.options = options;
+    this.timeoutMs = options.deadline().toMillis();
     this.loop = loop;
     this.random = random;
     this.deadlines = new DeadlineTimer(loop);
@@ -77,7 +79,7 @@ public final class ClientContext {
   }
 
   public long timeoutMs() {
-    return options.deadline().toMillis();
+    return timeoutMs;
   }
 
   /** The deadline of a call that begins now. */

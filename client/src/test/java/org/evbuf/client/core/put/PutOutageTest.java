@@ -49,6 +49,21 @@ class PutOutageTest extends PutFixture {
   }
 
   @Test
+  void anOwnerThatHoldsACallIsNotCalledSilentUnlessItIs() {
+    owner.script = request -> request instanceof Request.ToOwner ? FakeNode.SILENCE : null;
+    CompletableFuture<?> held = client.get(RUN, event, 0);
+    loop.pass(10_000);
+    assertThat(held.handle((value, failure) -> failure).getNow(null))
+        .hasMessageContaining(owner.address + " answers");
+
+    owner.freeze();
+    CompletableFuture<?> unheard = client.get(RUN, event, 0);
+    loop.pass(10_000);
+    assertThat(unheard.handle((value, failure) -> failure).getNow(null))
+        .hasMessageContaining("last owned by " + owner.address);
+  }
+
+  @Test
   void putsThatTheLoopHasTakenNoLongerCrowdOutThoseThatComeMeanwhile() {
     EvbufClient patient = patientClientOfTwoGroupsOnOneNode();
     loseOwner();

@@ -27,6 +27,13 @@ public final class Cluster implements AutoCloseable {
   private static final int GROUPS_PER_NODE = 2;
   private static final List<String> SMALL_JVM =
       List.of("-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+
+  /**
+   * The node of each release's benchmark. It holds its writes in memory until a sync, so that any
+   * kill is a power cut.
+   */
+  private static final String CACHING_NODE = "org.evbuf.bench.cluster.FaultyNode";
+
   private static final Pattern HANDOVER = Pattern.compile("Handing group \\d+ to (\\S+): ");
 
   final Network network = new Network();
@@ -84,6 +91,10 @@ public final class Cluster implements AutoCloseable {
     Files.writeString(hosts, Network.hostOf(node) + " localhost\n");
     List<String> flags = words(jvmFlags);
     flags.add("-Djdk.net.hosts.file=" + hosts);
+    Path log = dir.resolve("node" + node + ".log");
+    if (shape.upgradeTo() != null) {
+      return new Server(flags, CACHING_NODE, cachingArguments(node, port), log);
+    }
 
     List<String> arguments =
         words(
@@ -96,7 +107,19 @@ public final class Cluster implements AutoCloseable {
                     zoneOf(node),
                     seeds()));
     arguments.add(folder(node).toString());
-    return new Server(flags, arguments, dir.resolve("node" + node + ".log"));
+    return new Server(flags, arguments, log);
+  }
+
+  private List<String> cachingArguments(int node, int port) {
+    return List.of(
+        folder(node).toString(),
+        String.valueOf(shape.capacityBytes()),
+        Network.SERVER_HOST + ":" + port,
+        addresses.get(node),
+        seeds(),
+        "",
+        zoneOf(node),
+        "POWER_LOSS");
   }
 
   public void form() throws IOException, InterruptedException {

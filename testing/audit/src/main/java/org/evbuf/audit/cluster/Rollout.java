@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the nodes to another release, back, there again and through finalize. Each step meets a
- * crash or a reboot. The gateway goes along, but for the last time.
+ * kill or a reboot, and both lose all writes that were not synced. The gateway goes along, but for
+ * the last time.
  */
 public final class Rollout {
   private interface Step {
@@ -29,7 +30,7 @@ public final class Rollout {
     cluster = bed.cluster();
     rolls = release != null;
     if (release != null) {
-      String next = release.toAbsolutePath().resolve("lib/*").toString();
+      String next = "%1$s/lib/*:%1$s/bench/*".formatted(release.toAbsolutePath());
       addPass("forward", next);
       steps.add(() -> moveGateway(next));
       addPass("back", Server.OWN_JARS);

@@ -20,7 +20,11 @@ final class Server {
   private volatile @Nullable Process process;
 
   Server(List<String> jvmFlags, List<String> arguments, Path log) {
-    command = java(jvmFlags, "org.evbuf.cli.Main", arguments);
+    this(jvmFlags, "org.evbuf.cli.Main", arguments, log);
+  }
+
+  Server(List<String> jvmFlags, String mainClass, List<String> arguments, Path log) {
+    command = java(jvmFlags, mainClass, arguments);
     this.log = log;
   }
 

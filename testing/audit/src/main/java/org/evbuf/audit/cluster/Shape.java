@@ -2,6 +2,8 @@ package org.evbuf.audit.cluster;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,5 +44,13 @@ public record Shape(
   /** Whether a node's replicas have somewhere else to go. */
   public boolean hasSpareNode() {
     return nodes > replicas;
+  }
+
+  long capacityBytes() {
+    Matcher size = Pattern.compile("([0-9]+)([MG])").matcher(capacity);
+    if (!size.matches()) {
+      throw new IllegalArgumentException("give a capacity such as 128M or 2G, not " + capacity);
+    }
+    return Long.parseLong(size.group(1)) << (size.group(2).equals("M") ? 20 : 30);
   }
 }

@@ -16,8 +16,11 @@ public record HeldPuts(Place place, long count, long slow, long unsaved, int lon
 
   /** The same puts, as held up by the load's own machine. */
   public HeldPuts ofLoad() {
-    Place own = new Place(place.second, place.group, new Holdup(Holdup.Stage.LOAD, "", 0));
-    return new HeldPuts(own, count, slow, unsaved, longestMs);
+    return at(new Place(place.second, place.group, new Holdup(Holdup.Stage.LOAD, "", 0)));
+  }
+
+  HeldPuts at(Place other) {
+    return new HeldPuts(other, count, slow, unsaved, longestMs);
   }
 
   HeldPuts plus(HeldPuts more) {

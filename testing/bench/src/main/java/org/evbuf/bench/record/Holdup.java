@@ -4,10 +4,12 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.PutStages;
 import org.evbuf.protocol.SlowPut;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where a put spent most of its time.
@@ -37,23 +39,36 @@ public record Holdup(Stage stage, String owner, long follower) {
     return stage == Stage.FOLLOWER ? addresses.getOrDefault(follower, "") : owner;
   }
 
-  static Holdup of(LatePut put) {
-    Parts parts = new Parts();
-    LatePut.Message message = put.message();
-    if (message != null) {
-      parts.addSteps(message);
+  /** Remembers the last message, as hundreds of puts in a row may share one. For one thread. */
+  static final class Finder {
+    private LatePut.@Nullable Message message;
+    private Map.Entry<Holdup, Long> longest = longestOf(null);
+
+    Holdup of(LatePut put) {
+      if (!Objects.equals(message, put.message())) {
+        message = put.message();
+        longest = longestOf(message);
+      }
+      long outsideMs = put.waitUs() / 1000 - (message == null ? 0 : message.tookMs());
+      long loadMs = Math.max(outsideMs, (put.madeUs() - put.dueUs()) / 1000);
+      // However late the load made it, that is not why it found no majority. And a prompt refusal
+      // is the owner's doing, whatever took longest.
+      boolean ofLoad =
+          put.answer() != Answer.NO_MAJORITY
+              && loadMs >= SlowPut.LEAST_MS
+              && loadMs > longest.getValue();
+      return ofLoad ? new Holdup(Stage.LOAD, "", 0) : longest.getKey();
     }
-    long outsideMs = put.waitUs() / 1000 - (message == null ? 0 : message.tookMs());
-    long loadMs = Math.max(outsideMs, (put.madeUs() - put.dueUs()) / 1000);
-    // However late the load made it, that is not why it found no majority.
-    if (put.answer() == Answer.NO_MAJORITY) {
-      loadMs = 0;
+
+    private static Map.Entry<Holdup, Long> longestOf(LatePut.@Nullable Message message) {
+      Parts parts = new Parts();
+      if (message == null) {
+        parts.add(Stage.UNSENT, "", 0);
+      } else {
+        parts.addSteps(message);
+      }
+      return Collections.max(parts.ms.entrySet(), Map.Entry.comparingByValue());
     }
-    // A prompt refusal is the owner's doing, whatever took longest.
-    if (message == null || loadMs >= SlowPut.LEAST_MS) {
-      parts.add(loadMs >= SlowPut.LEAST_MS ? Stage.LOAD : Stage.UNSENT, "", loadMs);
-    }
-    return Collections.max(parts.ms.entrySet(), Map.Entry.comparingByValue()).getKey();
   }
 
   private static final class Parts {

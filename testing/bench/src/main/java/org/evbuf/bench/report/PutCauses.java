@@ -16,14 +16,14 @@ import org.evbuf.bench.record.Measurements;
 import org.evbuf.bench.record.ShareRecord;
 import org.evbuf.bench.record.Usage;
 
-/** Gives every slow or unsaved put one cause. See journal/causes-of-slow-puts.md. */
+/** Gives every slow or unsaved put one cause. See journal/measurements/causes-of-slow-puts.md. */
 public final class PutCauses {
   private static final int NODES_IN_A_SENTENCE = 5;
   private static final double ROBBED_CORES = 0.5;
   private static final Set<Holdup.Stage> EITHER_END =
       Set.of(Holdup.Stage.UNSENT, Holdup.Stage.ANSWER);
 
-  /** journal/causes-of-slow-puts.md defines each. */
+  /** journal/measurements/causes-of-slow-puts.md defines each. */
   public enum Cause {
     OWNER,
     FOLLOWER,

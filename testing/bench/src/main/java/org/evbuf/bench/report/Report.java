@@ -16,7 +16,10 @@ import org.evbuf.monitor.TurnTimes;
 import org.evbuf.protocol.Answer;
 import org.jspecify.annotations.Nullable;
 
-/** The verdict and figures of one benchmark. journal/benchmark-records.md defines each field. */
+/**
+ * The verdict and figures of one benchmark. journal/measurements/benchmark-records.md defines each
+ * field.
+ */
 public record Report(
     String workload,
     @JsonUnwrapped Saving saving,

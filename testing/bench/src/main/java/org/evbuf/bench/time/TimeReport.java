@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a run's time went. It needs no check of the records, and is quick at any size.
- * journal/measuring-where-time-goes.md says how each figure is measured.
+ * journal/measurements/measuring-where-time-goes.md says how each figure is measured.
  *
  * @param measuredNodes those whose machines gave their samples
  * @param measuredShares those that had all their puts answered, and handed in their records

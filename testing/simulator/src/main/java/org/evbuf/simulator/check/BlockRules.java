@@ -51,6 +51,16 @@ final class BlockRules {
           "the state",
           ledger);
       checkEvents(run.events(first, sent.lastEvent(block)), sentAt, ledger);
+      if (ledger.unused() > 0) {
+        long firstUnused = ledger.used().last() + 1;
+        require(
+            run.endings.mayBeUnused(firstUnused)
+                && run.events(firstUnused, sent.lastEvent(block)).stream()
+                    .flatMap(event -> event.keys.stream())
+                    .noneMatch(key -> key.storedBefore(answeredAt)),
+            "the count of unused numbers",
+            ledger);
+      }
       Seen before = lastSeen.put(block, new Seen(ledger, answeredAt));
       if (before != null && before.at < sentAt && before.ledger.closed()) {
         BlockCounts was = before.ledger.counts();

@@ -41,6 +41,11 @@ final class EndingRules {
         .anyMatch(each -> each.ending.block().isPresent() && mayShutOut(each, event));
   }
 
+  /** Whether an order may have made this number one that its block doesn't use. */
+  boolean mayBeUnused(long event) {
+    return sent.stream().anyMatch(each -> isAfter(each.ending, event));
+  }
+
   boolean runMayBeClosed() {
     return sent.stream().anyMatch(each -> each.ending.block().isEmpty() && mayBeOver(each));
   }

@@ -22,6 +22,9 @@ public record Layout(
   private static final int KIB = 1024;
   private static final long AMPLE_INDEX_BYTES = 64 << 20;
 
+  /** What a run's three trigger types take of it, for each replica. */
+  private static final int TYPES_BYTES = 2 * KIB;
+
   /** So many clusters are large enough for their runs to have judges. */
   private static final double JUDGED_SHARE = 0.3;
 
@@ -78,6 +81,15 @@ public record Layout(
    */
   public Layout withNodesPerZone(int nodes) {
     return new Layout(shape, nodes, segments, sizes, indexBytes, limits);
+  }
+
+  /**
+   * How many runs may have trigger types. Unlike a run, those count against the index, so more
+   * would fill the smallest by themselves, and no event could ever get in.
+   */
+  public int mostTypedRuns() {
+    long ofRunBytes = (long) shape.groupsPerNode() * shape.replicas() * TYPES_BYTES;
+    return (int) Math.max(1, indexBytes / 4 / ofRunBytes);
   }
 
   long diskBytes() {

@@ -32,7 +32,6 @@ final class Operator {
   private final SeededRandom random;
   private final boolean absent;
   private final boolean usesStages;
-  private final boolean usesTypes;
   private final Set<Long> heldRuns = new HashSet<>();
   private final Set<Long> endedRuns = new HashSet<>();
   private final Set<List<Long>> endedBlocks = new HashSet<>();
@@ -40,6 +39,7 @@ final class Operator {
   private final List<Run> taking = new ArrayList<>();
   private CheckedClient holdsClient;
   private int runsMade;
+  private int typedRunsLeft;
   private int callsUnderWay;
   private boolean stopped;
 
@@ -49,8 +49,8 @@ final class Operator {
       SeededRandom random,
       boolean absent,
       boolean usesStages,
-      boolean usesTypes) {
-    this.usesTypes = usesTypes;
+      int mostTypedRuns) {
+    typedRunsLeft = mostTypedRuns;
     this.usesStages = usesStages;
     this.absent = absent;
     this.client = client;
@@ -256,7 +256,9 @@ final class Operator {
     }
     Run plain = absent ? Run.large(++runsMade, random) : Run.draw(++runsMade, random);
     Run staged = usesStages ? plain.inStages(random) : plain;
-    Run run = usesTypes && random.chance(0.8) ? staged.withTypes(random) : staged;
+    boolean typed = typedRunsLeft > 0 && random.chance(0.8);
+    typedRunsLeft -= typed ? 1 : 0;
+    Run run = typed ? staged.withTypes(random) : staged;
     open(run, () -> taking.add(run));
   }
 

@@ -34,7 +34,8 @@ public final class Workload {
       Timeline timeline,
       SeededRandom random,
       Function<Role, CheckedClient> newClient,
-      int windowBytes) {
+      int windowBytes,
+      int mostTypedRuns) {
     this.timeline = timeline;
     this.random = random;
     deadReadout = random.chance(0.08);
@@ -43,7 +44,12 @@ public final class Workload {
     boolean usesStages = random.chance(0.4);
     boolean usesTypes = random.chance(0.4);
     operator =
-        new Operator(newClient.apply(Role.OPERATOR), random, deadReadout, usesStages, usesTypes);
+        new Operator(
+            newClient.apply(Role.OPERATOR),
+            random,
+            deadReadout,
+            usesStages,
+            usesTypes ? mostTypedRuns : 0);
     for (int i = 0; i < 2; i++) {
       readouts.add(new Readout(newClient.apply(Role.READOUT), random, windowBytes, this::onSaved));
       inspectors.add(new Inspector(newClient.apply(Role.WORKER), random));

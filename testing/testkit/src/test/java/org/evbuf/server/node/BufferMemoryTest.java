@@ -53,7 +53,10 @@ class BufferMemoryTest {
 
   private final Caller operator = new Caller(Credentials.none(Role.OPERATOR));
   private final List<Socket> sockets = new ArrayList<>();
-  private final ExecutorService writers = Executors.newFixedThreadPool(64);
+
+  /** Without a bound, or links that are left unread would keep later frames from being offered. */
+  private final ExecutorService writers = Executors.newCachedThreadPool();
+
   private LocalCluster cluster;
 
   @AfterEach
