@@ -1,17 +1,17 @@
-# `LiveClusterTest.namesEachFaultInTurn` expects a forecast at once, and mostly fails
+# The status withheld its countdown just as it found that no worker claims
 
-Status: open
+Status: fixed
 
-Harm: test
+Harm: misleading
 
-**Found by** `.ci/run` on `089c3331`, which it fails. Alone it then failed six runs of seven.
+**Found by** `.ci/run`, where `LiveClusterTest.namesEachFaultInTurn` failed. Alone it then failed six runs of seven.
 
-**How it showed.** When the status first says that no worker claims events, `secondsUntilBusy` is -1, and the test demands more than 0.
+**How it showed.** When the status first said that no worker claims events, it gave no time until the trigger stops. 0.17.0 did.
 
-**Likely cause.** Since `53bf2474` the status gives no forecast while the growth is still doubling (`growthHasSettled`), as it is just after the only worker has gone.
+**Cause.** The status gives no forecast while the growth is still doubling. But once the filters' rate counts as stopped, it drops to 0 in one step. So the growth "doubled" in the very second in which it became exact, which is also when the finding appears. The growth and the finding also judged a stop by different rules.
 
-**A fix that was tried.** With these lines for the one that sets `noFarm`, it passed five runs of five. It is not applied. It lets the forecast come later than the finding, so it needs a second reader.
+**Fix.** Both use one rule, and a rate that has stopped counts as settled.
 
-    await("no worker claims events");
-    Summary noFarm = await("events waiting, the trigger stops in");
-    assertThat(SummaryText.of(noFarm)).contains("no worker claims events");
+**A wrong guess.** This was first filed as the test's fault, with a patch that waited for a later forecast. The test was right, and is unchanged.
+
+**Test.** `RankedListTest.aFarmThatHasStoppedHasItsCountdownAtOnce`, on a modelled clock. Three of its four cases failed before.

@@ -111,8 +111,18 @@ final class Traffic {
   /** A growth that has doubled within a second is still rising, and would give a false forecast. */
   boolean growthHasSettled() {
     Series in = series(Count.BEGUN);
-    Series out = series(Count.DELETED, Count.ARCHIVED);
-    return 2 * (in.aSecondAgo().rate() - out.aSecondAgo().rate()) >= in.rate() - out.rate();
+    double out = freedRate();
+    // What has stopped can fall no further.
+    double outBefore = out == 0 ? 0 : freed().aSecondAgo().rate();
+    return 2 * (in.aSecondAgo().rate() - outBefore) >= in.rate() - out;
+  }
+
+  private Series freed() {
+    return series(Count.DELETED, Count.ARCHIVED);
+  }
+
+  private double freedRate() {
+    return freed().stoppedDespite(series(Count.BUILT)) ? 0 : freed().rate();
   }
 
   /**
@@ -141,7 +151,7 @@ final class Traffic {
     boolean arriving = series(Count.FRAGMENTS).rate() > 0;
     double events = arriving ? begun.rate() : 0;
     // By events, not by the nodes' stored bytes, which also grow by repair and by late copies.
-    double growth = events - series(Count.DELETED, Count.ARCHIVED).rate();
+    double growth = events - freedRate();
     double eventBytes = (double) total(Count.BYTES) / Math.max(1, total(Count.BEGUN));
     Series filtered = series(Count.DELETED, Count.KEPT);
     return new Rates(

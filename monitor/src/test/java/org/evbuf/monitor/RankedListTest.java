@@ -160,6 +160,25 @@ class RankedListTest {
     assertThat(cluster.diagnose().facts().fill().secondsUntilBusy()).isBetween(550L, 650L);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 7})
+  void aFarmThatHasStoppedHasItsCountdownAtOnce(int finishingInItsLastSecond) {
+    cluster.arriving = cluster.building = cluster.filtering = 8;
+    cluster.ready = 85_000;
+    cluster.diagnose();
+    cluster.filtering = finishingInItsLastSecond;
+    cluster.tick();
+    cluster.filtering = 0;
+    for (int second = 0; second < 5; second++) {
+      cluster.tick();
+      Summary.Facts facts = Diagnosis.of(cluster.sample()).facts();
+      if (facts.perSecond().filtered() == 0) {
+        assertThat(facts.fill().secondsUntilBusy()).isBetween(550L, 650L);
+      }
+    }
+    assertThat(Diagnosis.of(cluster.sample()).facts().perSecond().filtered()).isZero();
+  }
+
   @Test
   void aDeadNodeOfThreeDoesNotShortenIt() {
     ModelCluster three = new ModelCluster(3);
