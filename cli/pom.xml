@@ -10,7 +10,7 @@
 
   <properties>
     <!-- Each *IT class is meant to pass on two cores. -->
-    <it.forkCount>0.5C</it.forkCount>
+    <it.forkCount>0.25C</it.forkCount>
   </properties>
 
   <dependencies>

@@ -14,6 +14,11 @@
       <groupId>org.evbuf</groupId>
       <artifactId>evbuf-server</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <scope>provided</scope>
+    </dependency>
     <!-- The server's tests that need a running node are here, and share its test helpers. -->
     <dependency>
       <groupId>org.evbuf</groupId>
