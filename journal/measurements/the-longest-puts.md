@@ -2,7 +2,7 @@
 
 **Question.** No rate of [the large run](the-large-run.md) was lossless. Is that for the 1.8 s in which a robbed node keeps its groups, as was guessed there, or for another rule? One host can't say, as its nodes share their cores and its network costs nothing.
 
-**Answer.** Near capacity, slow nodes that are still fit hold up the most puts, and they went on serving workers meanwhile. Claims now yield at a load of 300 ms in place of 700, which cut the waits by about half in one series. [The runs that followed](the-large-run.md#0180) show no gain from it, and may show a slower drain. Twelve other switches were tried, and none is kept.
+**Answer.** Near capacity, slow nodes that are still fit hold up the most puts, and they went on serving workers meanwhile. Having claims yield at a load of 300 ms in place of 700 cut the waits by about half in one series. [The runs that followed](the-large-run.md#0180) show no gain from it, and may show a slower drain. It [was undone](#the-price-of-yielding-sooner) before any release. Twelve other switches were tried, and none is kept.
 
 ## The large run's records, read again
 
@@ -71,4 +71,4 @@ On three pinned servers with TLS, `089c3331` and the same with 700 ms took turns
 | 700 ms | No; yes; yes | 73,068; 728; 843 | 75,187; 0; 0 |
 | 300 ms | Yes; no; yes | 19,741; 77,031; 32,194 | 0; 1,820,526; 0 |
 
-So under a steady load near the limit, **300 ms leaves workers far behind and gains puts nothing.** It probably explains [the lower rate with TLS](speed-of-0.18.md). It gained only in bursts on separate machines, in one series, so it should be judged again and may have to go.
+So under a steady load near the limit, **300 ms leaves workers far behind and gains puts nothing.** It probably explains [the lower rate with TLS](speed-of-0.18.md). It gained only in bursts on separate machines, in one series, and not at the full size. So claims yield at 700 ms again, as in 0.17.0.

@@ -21,7 +21,6 @@ class WorkerQueueTest {
   private static final int WINDOW_BYTES = ByteLimits.DEFAULT.workerWindow();
   private static final int EVENT_BYTES = 80_000;
   private static final int SATURATED_MS = 5 * Load.FULL_MS;
-  private static final int BETWEEN_THE_RUNGS_MS = Load.FULL_MS + 50;
 
   private boolean full;
   private long nowMs;
@@ -57,7 +56,7 @@ class WorkerQueueTest {
 
   @Test
   void claimsFromTheDiskYieldBeforeThoseFromMemory() {
-    putsWaitMs = BETWEEN_THE_RUNGS_MS;
+    putsWaitMs = 2 * Load.FULL_MS;
     claim(DISK, EVENT_BYTES);
     assertThat(delivering).isEmpty();
 
@@ -66,21 +65,12 @@ class WorkerQueueTest {
   }
 
   @Test
-  void claimsFromMemoryHaveYieldedBeforeTheSlowestPutsOutlastTheirReadouts() {
-    // The slowest wait five times the load, and a readout has 2 s.
-    putsWaitMs = 400;
-    claim(MEMORY, EVENT_BYTES);
-
-    assertThat(delivering).isEmpty();
-  }
-
-  @Test
   void aWaitingClaimStepsDownWhenOthersHaveTakenWhatWasInMemory() {
     putsWaitMs = SATURATED_MS;
     AtomicReference<Rung> rung = new AtomicReference<>(MEMORY);
     queue.submit(session, rung::get, () -> delivering.add(reply -> {}), refusals::add);
     rung.set(DISK);
-    putsWaitMs = BETWEEN_THE_RUNGS_MS;
+    putsWaitMs = 2 * Load.FULL_MS;
     queue.admit();
     assertThat(delivering).isEmpty();
 
