@@ -3,9 +3,11 @@ package org.evbuf.gateway;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.RemoteLoop;
@@ -86,19 +88,50 @@ final class LoopCommands {
     Duration age = phase.isEmpty() ? Duration.ZERO : duration(phase, arguments);
     arguments.end();
     RelayedLoop relayed = session.loop();
-    return relayed
-        .loop
-        .adopt(run, event, token, age, phase.equals("DECIDED"))
-        .thenApply(
-            held -> {
-              relayed.count(token, ClaimedEvents.CLAIM_BYTES);
-              return Result.OK;
-            });
+    return withinRole(
+        session,
+        relayed,
+        () -> {
+          if (!makeRoom(session, relayed, token)) {
+            throw MemoryBudget.full();
+          }
+          return relayed
+              .loop
+              .adopt(run, event, token, age, phase.equals("DECIDED"))
+              .whenComplete(
+                  (held, refusal) -> {
+                    if (refusal != null) {
+                      relayed.done(token);
+                    }
+                  })
+              .thenApply(held -> Result.OK);
+        });
+  }
+
+  /** No node has vouched for such claims, so a loop with far more of them gives way. */
+  private static boolean makeRoom(Session session, RelayedLoop asking, long token) {
+    if (session.memory.isCrowdedWithAdopted()) {
+      session.loops.values().stream()
+          .max(Comparator.comparingInt(RelayedLoop::adopted))
+          .filter(largest -> largest.adopted() > 2 * (asking.adopted() + 1))
+          .ifPresent(RelayedLoop::evict);
+    }
+    return asking.makeRoomFor(token);
+  }
+
+  /** A loop's number may be passed on, and a connection may change its role. */
+  private static CompletableFuture<Result> withinRole(
+      Session session, RelayedLoop relayed, Supplier<CompletableFuture<Result>> command) {
+    return session
+        .denialOfClaims(relayed.queue())
+        .map(CompletableFuture::completedFuture)
+        .orElseGet(command);
   }
 
   static CompletableFuture<Result> next(Session session, Arguments arguments) {
     arguments.end();
-    return session.loop().next(session.thread);
+    RelayedLoop relayed = session.loop();
+    return withinRole(session, relayed, () -> relayed.next(session.thread));
   }
 
   static CompletableFuture<Result> tell(Session session, Arguments arguments) {
@@ -108,6 +141,10 @@ final class LoopCommands {
           Answer.UNKNOWN,
           "this gateway has no such loop: its connection has closed, or went to another gateway");
     }
+    return withinRole(session, relayed, () -> tell(relayed, arguments));
+  }
+
+  private static CompletableFuture<Result> tell(RelayedLoop relayed, Arguments arguments) {
     RemoteLoop loop = relayed.loop;
     String word = arguments.keyword();
     switch (word) {

@@ -38,6 +38,7 @@ final class MemoryBudget {
   private final AtomicLong usedBytes = new AtomicLong();
 
   private final AtomicLong unparsedBytes = new AtomicLong();
+  private final AtomicLong adoptedBytes = new AtomicLong();
   private final AtomicBoolean sparePageTaken = new AtomicBoolean();
 
   MemoryBudget(long limitBytes) {
@@ -82,6 +83,26 @@ final class MemoryBudget {
   /** Claims drain the cluster, so small ones pass the limit. They leave room for their pages. */
   boolean tryTakeForClaim(long bytes) {
     return tryTake(bytes, limitBytes + (bytes <= SMALL_BYTES ? RESERVE_BYTES / 4 : 0));
+  }
+
+  /**
+   * For a claim of which there is only a worker's word. Those leave half of the limit to the rest.
+   */
+  boolean tryTakeForAdopted(long bytes) {
+    if (adoptedBytes.addAndGet(bytes) <= limitBytes / 2 && tryTakeForClaim(bytes)) {
+      return true;
+    }
+    adoptedBytes.addAndGet(-bytes);
+    return false;
+  }
+
+  void releaseAdopted(long bytes) {
+    adoptedBytes.addAndGet(-bytes);
+    release(bytes);
+  }
+
+  boolean isCrowdedWithAdopted() {
+    return adoptedBytes.get() + SMALL_BYTES > limitBytes / 2;
   }
 
   /**

@@ -5,8 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +21,7 @@ import org.evbuf.client.WorkOptions;
 import org.evbuf.protocol.Action;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.Grant;
+import org.evbuf.protocol.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,17 +32,14 @@ import org.jspecify.annotations.Nullable;
 final class RelayedLoop implements RemoteLoop.Relay {
   private static final int WAIT_MS = 1_000;
 
-  private record Answered(long token, Outcome outcome) {}
-
   final RemoteLoop loop;
   private final EvbufClient client;
   private final MemoryBudget memory;
   private final WorkOptions options;
   private final ArrayDeque<ClaimedEvents> batches = new ArrayDeque<>();
-  private final List<Answered> outcomes = new ArrayList<>();
+  private final Map<Long, Outcome> outcomes = new LinkedHashMap<>();
 
-  /** What each claim that the loop holds has taken of the gateway's memory, by its token. */
-  private final Map<Long, Long> heldBytes = new HashMap<>();
+  private final HeldClaims held;
 
   private final boolean queues;
   private String trouble = "";
@@ -69,6 +66,7 @@ final class RelayedLoop implements RemoteLoop.Relay {
     this.client = client;
     this.memory = memory;
     this.options = options;
+    held = new HeldClaims(memory);
     loop = client.workRemotely(options, worker, name, patience, this);
     loop.ended().whenComplete((ended, failure) -> onEnd(failure));
   }
@@ -98,29 +96,44 @@ final class RelayedLoop implements RemoteLoop.Relay {
     closed = true;
     onSilence();
     loop.abandon();
-    heldBytes.values().forEach(memory::release);
-    heldBytes.clear();
+    held.clear();
+  }
+
+  /** Closes it with a refusal on which its worker starts a new loop. */
+  synchronized void evict() {
+    end = MemoryBudget.FULL;
+    close();
+    news.complete(null);
+  }
+
+  Queue queue() {
+    return options.queue();
+  }
+
+  synchronized int adopted() {
+    return held.adopted();
+  }
+
+  /** Says whether there is room to take over an earlier loop's claim, and takes that. */
+  synchronized boolean makeRoomFor(long token) {
+    return !closed && held.adopt(token);
   }
 
   /** Counts a claim until it is {@link #done}. Later ones are given back while memory is full. */
-  synchronized void count(long token, long bytes) {
-    if (!closed && heldBytes.putIfAbsent(token, bytes) == null) {
-      memory.take(bytes);
+  private void count(long token, long bytes) {
+    if (!closed) {
+      held.add(token, bytes);
     }
   }
 
-  /** Its result stays in memory until it is answered. */
   synchronized void decide(long token, Verdict verdict) {
-    long bytes = verdict.result().length;
-    if (bytes > 0 && heldBytes.computeIfPresent(token, (same, held) -> held + bytes) != null) {
-      memory.take(bytes);
-    }
+    held.onVerdict(token, verdict.result().length);
     loop.decide(token, verdict);
   }
 
   synchronized void done(long token) {
-    Long bytes = heldBytes.remove(token);
-    memory.release(bytes == null ? 0 : bytes);
+    held.remove(token);
+    outcomes.remove(token);
     loop.done(token);
   }
 
@@ -150,8 +163,11 @@ final class RelayedLoop implements RemoteLoop.Relay {
 
   @Override
   public synchronized void onOutcome(long token, Outcome outcome) {
-    outcomes.add(new Answered(token, outcome));
-    news.complete(null);
+    if (held.has(token)) {
+      held.onAnswer(token);
+      outcomes.put(token, outcome);
+      news.complete(null);
+    }
   }
 
   @Override
@@ -191,7 +207,9 @@ final class RelayedLoop implements RemoteLoop.Relay {
   }
 
   private synchronized void onEnd(@Nullable Throwable failure) {
-    end = failure == null ? RespWriter::nil : Result.of(failure);
+    if (end == null) {
+      end = failure == null ? RespWriter::nil : Result.of(failure);
+    }
     news.complete(null);
   }
 
@@ -200,7 +218,7 @@ final class RelayedLoop implements RemoteLoop.Relay {
       return end;
     }
     String said = trouble;
-    List<Answered> answered = List.copyOf(outcomes);
+    Map<Long, Outcome> answered = new LinkedHashMap<>(outcomes);
     trouble = "";
     outcomes.clear();
     boolean recall = recallIsDue();
@@ -208,10 +226,11 @@ final class RelayedLoop implements RemoteLoop.Relay {
     Result opening =
         out -> {
           out.array(recall ? 4 : 3).text(said).map(answered.size());
-          for (Answered each : answered) {
-            out.id(each.token);
-            out.outcome(Result.of(each.outcome.answer(), each.outcome.message()));
-          }
+          answered.forEach(
+              (token, outcome) -> {
+                out.id(token);
+                out.outcome(Result.of(outcome.answer(), outcome.message()));
+              });
           if (recall) {
             out.text("RECALL");
           }

@@ -215,6 +215,29 @@ class AccessTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"31, WORKER, ARCHIVER, KEPT", "32, ARCHIVER, WORKER, READY"})
+  void norThroughTheOthersLoop(long run, Role role, Role entitled, Queue queue) throws IOException {
+    Claim held = claimOne(site.operator, run, queue);
+    String claim = " %d 1 %d".formatted(run, held.token());
+    try (Wire holder = connect(gateway);
+        Wire other = connect(gateway)) {
+      assertThat(holder.call("AUTH", password(entitled))).isEqualTo("+OK");
+      assertThat(other.call("AUTH", password(role))).isEqualTo("+OK");
+      String work = "EV.WORK 1 RUN " + run + (queue == Queue.KEPT ? " KEPT" : "");
+      Object loop = ((List<?>) holder.call((Object[]) work.split(" ", -1))).get(0);
+      assertThat(holder.ask("EV.HOLDS" + claim)).isEqualTo("+OK");
+
+      for (String told : List.of("EV.DELETE" + claim, "DONE " + held.token(), "STOP", "ALIVE")) {
+        assertThat(other.ask("EV.TELL " + loop + " " + told)).as(told).startsWith("-DENIED ");
+      }
+      assertThat(holder.call("AUTH", password(role))).isEqualTo("+OK");
+      assertThat(holder.ask("EV.NEXT")).startsWith("-DENIED ");
+      assertThat(holder.ask("EV.HOLDS" + claim)).startsWith("-DENIED ");
+    }
+    assertThat(held.renew().join().answer()).isEqualTo(Answer.OK);
+  }
+
+  @ParameterizedTest
   @CsvSource({"21, WORKER, ARCHIVER, KEPT", "22, ARCHIVER, WORKER, READY"})
   void norAtTheNodes(long run, Role role, Role entitled, Queue queue) {
     try (EvbufClient holder = EvbufClient.connect(site.options(entitled).cluster());
