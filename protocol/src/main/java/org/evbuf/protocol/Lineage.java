@@ -5,7 +5,8 @@ package org.evbuf.protocol;
  * absent nodes may go on with the former. Numbers of groups, generations, runs and map versions
  * mean the same only within a lineage.
  *
- * @param id the time of that salvage, or just above the former id if that is later
+ * @param id rises with the time of that salvage, and is above the former id. Only a node can make
+ *     one
  * @param formerId the lineage that was salvaged
  * @param formerVersion the newest map of it that a survivor had
  */
@@ -13,9 +14,9 @@ public record Lineage(long id, long formerId, long formerVersion) {
   /** That of a cluster whose controller has never been salvaged. */
   public static final Lineage FIRST = new Lineage(0, 0, 0);
 
-  /** The lineage that a salvage begins at that time, from that version of this one. */
-  public Lineage next(long version, long nowMs) {
-    return new Lineage(Math.max(id + 1, nowMs), id, version);
+  /** The lineage that a salvage begins from that version of this one. */
+  public Lineage next(long version, long nextId) {
+    return new Lineage(nextId, id, version);
   }
 
   /** Whether this lineage has all that a map of another has. */

@@ -240,6 +240,14 @@ public final class Credentials {
   }
 
   /**
+   * This role's in each set that is accepted, with the one in use first. Unless {@link #secured},
+   * it is the empty one.
+   */
+  public List<String> passwords() {
+    return secured() ? keyringsOf(sets()).stream().map(Keyring::password).toList() : List.of("");
+  }
+
+  /**
    * The role that a password belongs to, in a set that is accepted. Any role's file can check every
    * password.
    */

@@ -38,6 +38,7 @@ import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.replica.StoredEntry;
+import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.support.Refusals;
 import org.jspecify.annotations.Nullable;
@@ -331,6 +332,7 @@ public final class ControllerService {
    * @param lasts whether an order may still act when the edits before it have committed
    */
   public void handle(
+      ClientSession link,
       Request.ToController request,
       Request.@Nullable Ticketed send,
       BooleanSupplier lasts,
@@ -347,7 +349,7 @@ public final class ControllerService {
     } else if (request instanceof Request.FetchLatestMap fetch) {
       caller.accept(records().newsSince(fetch.knownVersion()));
     } else if (request instanceof Request.ReportRefusals refusals) {
-      recorder.add(refusals, caller);
+      recorder.add(link, refusals, caller);
     } else if (request instanceof Request.Summarise asked) {
       caller.accept(records().summarise(asked.run(), clockMs.getAsLong()));
     } else {

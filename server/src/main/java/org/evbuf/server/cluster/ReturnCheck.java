@@ -12,8 +12,6 @@ import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.support.Cadence;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A node that has been away asks the others before it serves, as a salvage may have gone on without
@@ -24,8 +22,6 @@ import org.slf4j.LoggerFactory;
  * minority that has died. journal/decisions/salvage-fence.md has the proof.
  */
 public final class ReturnCheck {
-  private static final Logger LOG = LoggerFactory.getLogger(ReturnCheck.class);
-
   /** A salvage is refused while some node has heard the absent more lately than this. */
   private static final long AWAY_MS = 2_000;
 
@@ -41,12 +37,12 @@ public final class ReturnCheck {
   private final PeerTable peers;
   private final PeerLinks links;
   private final Replicas replicas;
+  private final SalvageWord clientsWord;
 
   private final Set<String> answered = new HashSet<>();
   private final Cadence rounds = new Cadence(Cadence.RESEND_MS);
   private List<String> roll = List.of();
   private boolean open;
-  private long clientsLineage;
   private long number;
   private int called;
   private boolean vouchedFor;
@@ -65,7 +61,8 @@ public final class ReturnCheck {
       MapMachine cachedMap,
       PeerTable peers,
       PeerLinks links,
-      Replicas replicas) {
+      Replicas replicas,
+      LineageSeals seals) {
     number = boot;
     this.seeds = seeds;
     this.clockMs = clockMs;
@@ -73,6 +70,7 @@ public final class ReturnCheck {
     this.peers = peers;
     this.links = links;
     this.replicas = replicas;
+    clientsWord = new SalvageWord(seals);
     awakeMs = clockMs.getAsLong();
     heardMs = awakeMs;
     begin();
@@ -104,19 +102,20 @@ public final class ReturnCheck {
     }
   }
 
-  /** That proves a salvage, so no patience ends the wait: only the new map, or being shut out. */
+  /** If the word counts, no patience ends the wait. */
   public void onClientOfLaterLineage(long lineage) {
-    if (lineage > clientsLineage) {
-      clientsLineage = lineage;
-      LOG.warn(
-          "A client knows of a salvage of the controller, so this node takes part in no group until"
-              + " it hears a node that does too. If none is left, restart the clients and then this node");
+    if (clientsWord.onLaterLineage(cachedMap.map(), lineage)) {
+      begin();
     }
+  }
+
+  private boolean inDoubt() {
+    return clientsWord.doubts(cachedMap.map());
   }
 
   /** It then leaves its groups, so that the busy signal and the status show them as stopped. */
   public boolean knowsOfLaterLineage() {
-    return clientsLineage > cachedMap.map().lineage().id();
+    return clientsWord.proves(cachedMap.map()) || (!open && inDoubt());
   }
 
   private void begin() {
@@ -136,7 +135,7 @@ public final class ReturnCheck {
             .distinct()
             .toList();
     answered.clear();
-    called = 0;
+    called = inDoubt() ? roll.size() : 0;
     vouchedFor = false;
     newestVersion = 0;
     beganMs = clockMs.getAsLong();
@@ -151,7 +150,7 @@ public final class ReturnCheck {
     long nowMs = clockMs.getAsLong();
     endIfSettled();
     open &= nowMs < patientUntilMs;
-    if (open && rounds.take(nowMs)) {
+    if ((open || inDoubt()) && rounds.take(nowMs)) {
       called = Math.min(roll.size(), called + (vouchedFor ? 0 : MORE_EACH_ROUND));
       if (vouchedFor || called == roll.size()) {
         patientUntilMs = Math.min(patientUntilMs, nowMs + PATIENCE_MS);
@@ -187,8 +186,10 @@ public final class ReturnCheck {
 
   /** A newer map may show that one of this node's groups was salvaged. */
   private void endIfSettled() {
+    clientsWord.onAnswers(cachedMap.map(), peers.selfId(), answered);
     open &=
-        cachedMap.map().version() < newestVersion
+        inDoubt()
+            || cachedMap.map().version() < newestVersion
             || !(vouchedFor || roll.stream().allMatch(this::hasNoMoreToSay));
   }
 

@@ -1,9 +1,6 @@
 package org.evbuf.server.cluster;
 
 import io.netty.buffer.Unpooled;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,10 +13,10 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.SeenEvents;
-import org.evbuf.protocol.WriterNews;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.RunSummaries;
 import org.evbuf.server.replica.ControllerReplica;
+import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.store.Space;
 import org.evbuf.server.support.Refusals;
 
@@ -42,13 +39,11 @@ public final class RunRecorder {
   /** An older report may count the events of groups that have another owner by now. */
   private static final int FRESH_MS = 2000;
 
-  private record Waiting(Request.ReportRefusals request, Consumer<Reply> caller) {}
-
   private final LongSupplier clockMs;
   private final Supplier<Boot> boot;
   private final Space space;
   private final BusyGossip gossip;
-  private final Deque<Waiting> waiting = new ArrayDeque<>();
+  private final ReportQueue waiting = new ReportQueue();
   private final WriterSilences silences = new WriterSilences();
   private long updatedMs;
   private long surveyedMs;
@@ -61,9 +56,9 @@ public final class RunRecorder {
     this.gossip = gossip;
   }
 
-  void add(Request.ReportRefusals request, Consumer<Reply> caller) {
+  void add(ClientSession link, Request.ReportRefusals request, Consumer<Reply> caller) {
     request.writers().forEach(silences::onNews);
-    waiting.add(new Waiting(request, caller));
+    waiting.add(link, request, caller);
   }
 
   /** Call on every node. The replica may be blank. */
@@ -73,9 +68,7 @@ public final class RunRecorder {
     boolean listening = replica.serving() && space.fitsControl();
     silences.tick(listening);
     if (!listening) {
-      while (!waiting.isEmpty()) {
-        waiting.remove().caller.accept(Refusals.CHANGING_OWNER);
-      }
+      waiting.refuseAll(Refusals.CHANGING_OWNER);
     } else if (waiting.isEmpty()
         ? sinceMs >= ControllerClient.REPORT_MS && isDue(replica.records(), reports, sinceMs)
         : sinceMs >= GATHER_MS) {
@@ -159,26 +152,19 @@ public final class RunRecorder {
   void update(ControllerReplica replica, List<Reply.Heard> reports) {
     updatedMs = clockMs.getAsLong();
     begunAtUpdate = begun(reports);
-    List<Waiting> taken = new ArrayList<>();
-    List<WriterNews> writers = new ArrayList<>();
-    while (!waiting.isEmpty()
-        && taken.size() < MAX_REPORTS_PER_UPDATE
-        && writers.size() < WriterNews.MAX_PER_REPORT) {
-      writers.addAll(waiting.element().request.writers());
-      taken.add(waiting.remove());
-    }
+    List<ReportQueue.Waiting> taken = waiting.take(MAX_REPORTS_PER_UPDATE);
     followSaved(replica);
     replica.propose(
         RunSummaries.Update.CODEC.at(replica.records().map().level()),
         new RunSummaries.Update(
             updatedMs,
             gossip.busyTime(),
-            taken.stream().map(each -> each.request.report()).toList(),
+            taken.stream().map(each -> each.request().report()).toList(),
             spacings(replica.records(), reports),
             gossip.uptime(bootsOfVoters(replica.records().map(), reports)),
-            writers,
+            taken.stream().flatMap(each -> each.request().writers().stream()).toList(),
             silentWriters(replica.records())),
         Unpooled.EMPTY_BUFFER,
-        outcome -> taken.forEach(each -> each.caller.accept(outcome)));
+        outcome -> taken.forEach(each -> each.caller().accept(outcome)));
   }
 }

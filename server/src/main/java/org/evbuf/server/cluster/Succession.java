@@ -59,6 +59,7 @@ public final class Succession {
   private final Replicas replicas;
   private final Checkpointer checkpointer;
   private final ControllerClient controller;
+  private final LineageSeals seals;
   private final long startMs;
   private final Map<Integer, Long> askingSinceMs = new HashMap<>();
   private final Map<Integer, Order> orders = new TreeMap<>();
@@ -97,13 +98,15 @@ public final class Succession {
       PeerTable peers,
       Replicas replicas,
       Checkpointer checkpointer,
-      ControllerClient controller) {
+      ControllerClient controller,
+      LineageSeals seals) {
     this.clockMs = clockMs;
     this.cachedMap = cachedMap;
     this.peers = peers;
     this.replicas = replicas;
     this.checkpointer = checkpointer;
     this.controller = controller;
+    this.seals = seals;
     startMs = clockMs.getAsLong();
   }
 
@@ -131,7 +134,10 @@ public final class Succession {
       replace(ClusterMap.CONTROLLER, order);
       replicas
           .controller()
-          .beginLineage(order.heir.generation(), request.survivors(), request.timeOfDayMs());
+          .beginLineage(
+              order.heir.generation(),
+              request.survivors(),
+              seals.nextId(cachedMap.map(), request.timeOfDayMs()));
       onBegun(ClusterMap.CONTROLLER, order);
     }
   }

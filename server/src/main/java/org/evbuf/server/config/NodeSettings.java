@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.evbuf.protocol.Boot;
+import org.evbuf.protocol.Role;
+import org.evbuf.protocol.net.Credentials;
 import org.evbuf.server.fitness.Processors;
 import org.evbuf.server.store.StoreSizes;
 import org.evbuf.server.support.ByteLimits;
@@ -30,7 +32,8 @@ public record NodeSettings(
     DumpReceipt dumped,
     String nextOnServer,
     Supplier<Boot> boot,
-    Installation installation) {
+    Installation installation,
+    Credentials credentials) {
   /** For a node that no server has started. */
   public NodeSettings(
       String address,
@@ -55,7 +58,8 @@ public record NodeSettings(
         dumped,
         "",
         boot,
-        Installation.FIXED);
+        Installation.FIXED,
+        Credentials.none(Role.NODE));
   }
 
   /** For a node that needs no warm-up, and was never dumped. */

@@ -341,9 +341,9 @@ public final class MapMachine extends Item implements StateMachine {
   }
 
   /** Goes on in a new lineage, with these nodes. It follows {@link #salvage}. */
-  public void beginLineage(long timeOfDayMs, List<ClusterMap.Node> nodes) {
+  public void beginLineage(long id, List<ClusterMap.Node> nodes) {
     // The heir has applied its uncommitted edits, and may have spread them.
-    Lineage lineage = map.lineage().next(map.version() - VERSIONS_PER_GENERATION, timeOfDayMs);
+    Lineage lineage = map.lineage().next(map.version() - VERSIONS_PER_GENERATION, id);
     adopt(
         new ClusterMap(
             map.clusterId(),

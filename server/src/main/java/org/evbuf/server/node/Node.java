@@ -173,7 +173,8 @@ public final class Node implements AutoCloseable {
                   dumped,
                   options.nextOnServer(),
                   bootClock(options.advertise()),
-                  installation);
+                  installation,
+                  options.credentials());
           // Clients see ids that it draws, and those must not give a fingerprint's key away.
           SecureRandom random = new SecureRandom();
           core = new NodeCore(settings, memory, disk, markers, dialer, deputy, clockMs, random);

@@ -63,9 +63,9 @@ public final class ControllerReplica extends Replica {
   }
 
   /** Salvages the controller, and shuts out every node but the survivors. */
-  public void beginLineage(long generation, List<ClusterMap.Node> survivors, long timeOfDayMs) {
+  public void beginLineage(long generation, List<ClusterMap.Node> survivors, long id) {
     salvage(generation, List.of(self));
-    records().beginLineage(timeOfDayMs, nodesAfterSalvage(records().map(), survivors));
+    records().beginLineage(id, nodesAfterSalvage(records().map(), survivors));
   }
 
   /** A survivor may have joined or moved since there was a controller to record that. */

@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OwnerRequests {
   /** The permit is that of an order. */
-  private record ToReplica(Replica replica, Tickets.@Nullable Permit permit) {}
+  private record ToReplica(
+      ClientSession session, Replica replica, Tickets.@Nullable Permit permit) {}
 
   private record ToEvents(
       ClientSession session, OwnerState owner, Tickets.@Nullable Permit permit) {}
@@ -84,6 +85,7 @@ public final class OwnerRequests {
         (to, command, caller) -> {
           Tickets.Permit permit = to.permit;
           controller.handle(
+              to.session,
               command,
               permit == null ? null : permit.send,
               () -> permit == null || permit.lasts(),
@@ -217,7 +219,7 @@ public final class OwnerRequests {
               } else if (permit != null && !permit.lasts()) {
                 caller.accept(Refusals.ORDER_LAPSED);
               } else if (questions.has(request)) {
-                questions.handle(new ToReplica(replica, permit), request, caller);
+                questions.handle(new ToReplica(session, replica, permit), request, caller);
               } else {
                 OwnerState owner = replicas.ownerState(replica);
                 if (owner == null) {

@@ -39,7 +39,10 @@ public final class ReachabilityMonitor {
   /** By then the clients of a node that was merely slow have left their detours. */
   private static final int EXCUSED_MS = 10_000;
 
-  private record Complaint(long client, long node) {}
+  /** A link speaks for one client, just as it counts for one among those that get through. */
+  private record Subject(ClientSession link, long node) {}
+
+  private record Complaint(long client, long atMs) {}
 
   private record Report(List<Long> clients, long atMs) {}
 
@@ -49,7 +52,7 @@ public final class ReachabilityMonitor {
   private final FitnessMonitor fitness;
 
   /** About other nodes. */
-  private final Map<Complaint, Long> complainedMs = new LinkedHashMap<>();
+  private final Map<Subject, Complaint> complaints = new LinkedHashMap<>();
 
   /** About this node, by neighbour. */
   private final Map<Long, Report> reports = new HashMap<>();
@@ -77,8 +80,8 @@ public final class ReachabilityMonitor {
   }
 
   /** The client keeps failing to reach a node that this one hears. */
-  void onComplaint(long client, long node) {
-    complainedMs.put(new Complaint(client, node), clockMs.getAsLong());
+  void onComplaint(ClientSession link, long client, long node) {
+    complaints.put(new Subject(link, node), new Complaint(client, clockMs.getAsLong()));
   }
 
   void onReport(long neighbour, PeerMessage.Unreachable report) {
@@ -129,11 +132,14 @@ public final class ReachabilityMonitor {
   }
 
   private void tellOwners(long nowMs) {
-    complainedMs.values().removeIf(atMs -> nowMs - atMs > HEARD_MS);
+    complaints.keySet().removeIf(subject -> subject.link.closed());
+    complaints.values().removeIf(complaint -> nowMs - complaint.atMs > HEARD_MS);
     Map<Long, List<Long>> clientsByOwner = new TreeMap<>();
-    for (Complaint each : complainedMs.keySet()) {
-      clientsByOwner.computeIfAbsent(each.node, first -> new ArrayList<>()).add(each.client);
-    }
+    complaints.forEach(
+        (subject, complaint) ->
+            clientsByOwner
+                .computeIfAbsent(subject.node, first -> new ArrayList<>())
+                .add(complaint.client));
     clientsByOwner.forEach(
         (owner, clients) -> peers.send(owner, new PeerMessage.Unreachable(clients)));
   }
