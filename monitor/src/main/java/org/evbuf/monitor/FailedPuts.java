@@ -32,7 +32,7 @@ final class FailedPuts {
   }
 
   static long unserved(RefusalCounts counts) {
-    return counts.noMajority() + counts.inDoubt();
+    return counts.unserved();
   }
 
   boolean any() {
@@ -41,8 +41,7 @@ final class FailedPuts {
 
   /** "400 puts failed in the last 7 s". */
   String loss() {
-    long puts = all.full() + all.overloaded() + all.closed() + unserved(all);
-    return count(puts, "put") + " failed in the last " + NodeReport.Costs.LATELY_S + " s";
+    return count(all.total(), "put") + " failed in the last " + NodeReport.Costs.LATELY_S + " s";
   }
 
   void refusedForGood(List<Finding> found) {
@@ -91,7 +90,7 @@ final class FailedPuts {
 
   /** Adds the causes that the cluster's present state doesn't show. */
   void otherCauses(Traffic traffic, List<Finding> found) {
-    long turnedAway = all.full() + all.overloaded();
+    long turnedAway = all.turnedAway();
     if (turnedAway > 0 && facts.perSecond().refusedFragments() == 0) {
       found.add(
           acute(

@@ -1,6 +1,7 @@
 package org.evbuf.protocol;
 
 import java.util.regex.Pattern;
+import org.evbuf.protocol.wire.AtMost;
 import org.evbuf.protocol.wire.FormerComponents;
 
 /**
@@ -11,7 +12,13 @@ import org.evbuf.protocol.wire.FormerComponents;
  * @param queues it gets {@code DENIED} unless the claim came from one of these. A token is no
  *     secret, so it can't show that
  */
-public record Action(Kind kind, long run, long event, long token, String stream, Queues queues) {
+public record Action(
+    Kind kind,
+    long run,
+    long event,
+    long token,
+    @AtMost(Limits.MAX_TEXT_BYTES) String stream,
+    Queues queues) {
   private static final Pattern STREAM =
       Pattern.compile(
           "%1$s(?:,%1$s){0,%2$s}".formatted(Limits.STREAM_PATTERN, Limits.MAX_STREAMS - 1));

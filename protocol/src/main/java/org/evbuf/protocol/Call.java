@@ -1,6 +1,7 @@
 package org.evbuf.protocol;
 
 import java.util.List;
+import org.evbuf.protocol.wire.AtMost;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.Envelope;
 
@@ -12,7 +13,12 @@ import org.evbuf.protocol.wire.Envelope;
  * @param dialled the address that the client dialled, once on each link, and otherwise empty. If
  *     that is another node's, the node says so with an unasked {@link Reply.Busy}
  */
-public record Call(long id, long clusterId, long lineage, String dialled, Request request)
+public record Call(
+    long id,
+    long clusterId,
+    long lineage,
+    @AtMost(Limits.MAX_TEXT_BYTES) String dialled,
+    Request request)
     implements Envelope {
   public static final Codec<Call> CODEC = Codec.ofUnit(Call.class);
 

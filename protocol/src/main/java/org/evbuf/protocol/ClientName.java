@@ -4,6 +4,9 @@ package org.evbuf.protocol;
 public final class ClientName {
   public static final int MAX_CHARS = 100;
 
+  /** In UTF-8. */
+  static final int MAX_BYTES = 3 * MAX_CHARS;
+
   private ClientName() {}
 
   /**

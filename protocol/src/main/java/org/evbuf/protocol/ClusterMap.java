@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.evbuf.protocol.wire.AtMost;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
 import org.evbuf.protocol.wire.Packed;
@@ -149,8 +150,8 @@ public record ClusterMap(
    */
   public record Node(
       long id,
-      String address,
-      String zone,
+      @AtMost(Limits.MAX_TEXT_BYTES) String address,
+      @AtMost(Limits.MAX_TEXT_BYTES) String zone,
       boolean draining,
       boolean lost,
       long outUntilMs,

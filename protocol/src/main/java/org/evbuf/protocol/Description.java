@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import org.evbuf.protocol.wire.AtMost;
 
 /**
  * What a run says of itself, for people and for its files. It never changes, and only the map has
@@ -32,7 +33,7 @@ public record Description(Names subdetectorNames, Labels runLabels) {
   private static final Pattern GARBLED = Pattern.compile("[\\uFFFD\\p{Cs}]");
 
   /** One name on each line, from subdetector 0 on. */
-  public record Names(String lines) {
+  public record Names(@AtMost(MAX_ALL_NAMES_BYTES) String lines) {
     public Names {
       checkSize("the subdetectors' names in all", lines, MAX_ALL_NAMES_BYTES);
       check(linesOf(lines));
@@ -57,7 +58,7 @@ public record Description(Names subdetectorNames, Labels runLabels) {
   }
 
   /** {@code key=value} on each line, in the order of the keys. */
-  public record Labels(String lines) {
+  public record Labels(@AtMost(MAX_ALL_LABELS_BYTES) String lines) {
     public Labels {
       checkSize("the labels in all", lines, MAX_ALL_LABELS_BYTES);
       lines = joined(parse(linesOf(lines))).intern();

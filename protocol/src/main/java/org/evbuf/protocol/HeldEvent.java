@@ -3,6 +3,7 @@ package org.evbuf.protocol;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import org.evbuf.protocol.wire.AtMost;
 
 /**
  * An event that is still in the buffer, as its owner lists it.
@@ -35,7 +36,9 @@ public record HeldEvent(
    *
    * @param types if there are any, the newest complete events are those of these trigger types
    */
-  public record Listing(Kind kind, List<String> types) {
+  public record Listing(
+      Kind kind,
+      @AtMost(value = Limits.MAX_TYPES, each = Limits.MAX_TEXT_BYTES) List<String> types) {
     public static final Listing OLDEST_FILLING = new Listing(Kind.OLDEST_FILLING, List.of());
     public static final Listing OLDEST_CLAIMED = new Listing(Kind.OLDEST_CLAIMED, List.of());
     public static final Listing NEWEST_COMPLETE = new Listing(Kind.NEWEST_COMPLETE, List.of());

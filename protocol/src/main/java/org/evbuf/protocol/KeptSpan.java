@@ -3,12 +3,13 @@ package org.evbuf.protocol;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.evbuf.protocol.wire.AtMost;
 
 /**
  * Events {@code first} to {@code last} (unsigned) of a run, which go to the archivers in this
  * stream whatever the filters say.
  */
-public record KeptSpan(long first, long last, String stream) {
+public record KeptSpan(long first, long last, @AtMost(Limits.MAX_TEXT_BYTES) String stream) {
   /** The most that a run has, once those of a stream that touch have been joined. */
   public static final int MOST = 64;
 

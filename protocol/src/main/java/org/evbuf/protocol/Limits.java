@@ -77,5 +77,24 @@ public final class Limits {
   /** A group remembers what so many of its latest marks and take-backs have done. */
   public static final int MAX_RECEIPTS = 512;
 
+  /** A put's deadline is less far off than this. */
+  public static final int MAX_DEADLINE_MS = 86_400_000;
+
+  /** Of the puts that one client holds. */
+  public static final long MAX_BACKLOG_BYTES = 1L << 40;
+
+  /** Of one message's rows. */
+  static final int MAX_TABLE_BYTES = MAX_BATCH_FRAGMENTS * FragmentTable.ROW_BYTES;
+
+  /**
+   * An address or a name in a call. It leaves the refusal of most wrong ones to their own rules.
+   */
+  static final int MAX_TEXT_BYTES = 2048;
+
+  static final int MAX_LISTED_NODES = MAX_GROUPS;
+
+  /** Runs or subdetectors in one list. */
+  static final int MAX_LISTED_NUMBERS = 1 << 17;
+
   private Limits() {}
 }

@@ -14,6 +14,9 @@ public record Lineage(long id, long formerId, long formerVersion) {
   /** That of a cluster whose controller has never been salvaged. */
   public static final Lineage FIRST = new Lineage(0, 0, 0);
 
+  /** In the year 2223. An id has room for no later time. */
+  static final long LATEST_MS = 8_000_000_000_000L;
+
   /** The lineage that a salvage begins from that version of this one. */
   public Lineage next(long version, long nextId) {
     return new Lineage(nextId, id, version);

@@ -4,17 +4,20 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import org.evbuf.protocol.wire.AtMost;
 
 /**
  * A stream that needs only some of an event's fragments.
  *
  * @param subdetectors a list such as {@code 0-3,7}, or {@code none} for the filter's result alone
  */
-public record PartialStream(String name, String subdetectors) {
+public record PartialStream(
+    @AtMost(Limits.MAX_TEXT_BYTES) String name,
+    @AtMost(Limits.MAX_TEXT_BYTES) String subdetectors) {
   private static final String NONE = "none";
 
   /** Of all of a run's, since every group stores them. */
-  private static final int MAX_TEXT_LENGTH = 1024;
+  static final int MAX_TEXT_LENGTH = 1024;
 
   public PartialStream {
     subdetectors = subdetectors.strip().toLowerCase(Locale.ROOT);

@@ -38,6 +38,20 @@ public record RefusalCounts(
         Math.max(0, inDoubt - part.inDoubt));
   }
 
+  /** Those that reached no owner, or got no answer. */
+  public long unserved() {
+    return sum(noMajority, inDoubt);
+  }
+
+  /** Those refused for space or load. */
+  public long turnedAway() {
+    return sum(full, overloaded);
+  }
+
+  public long total() {
+    return sum(sum(turnedAway(), closed), unserved());
+  }
+
   private static long sum(long a, long b) {
     return a + Math.min(b, Long.MAX_VALUE - a);
   }

@@ -1,6 +1,7 @@
 package org.evbuf.protocol;
 
 import java.util.List;
+import org.evbuf.protocol.wire.AtMost;
 
 /**
  * The refusals that one client has handed to its callers since its last report. Stored: don't
@@ -8,7 +9,8 @@ import java.util.List;
  *
  * @param sequence rises with each of the client's reports, so that a repeat counts once
  */
-public record RefusalReport(long client, long sequence, List<OfRun> runs) {
+public record RefusalReport(
+    long client, long sequence, @AtMost(RefusalReport.MAX_RUNS) List<OfRun> runs) {
   public static final int MAX_RUNS = 16;
 
   public RefusalReport {

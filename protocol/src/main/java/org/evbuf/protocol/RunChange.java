@@ -1,6 +1,7 @@
 package org.evbuf.protocol;
 
 import java.util.Optional;
+import org.evbuf.protocol.wire.AtMost;
 
 /** New values for those of a run's {@link RunSettings} that can change. The rest stay. */
 public record RunChange(
@@ -25,7 +26,7 @@ public record RunChange(
    * @param stage a filter stage's name, or {@code archive}. If it is empty, a hold is of all filter
    *     stages, and a resumption of every stage
    */
-  public record Hold(String stage, boolean held) {}
+  public record Hold(@AtMost(Limits.MAX_TEXT_BYTES) String stage, boolean held) {}
 
   public RunChange {
     // Refuses what a run could not be opened with.

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.evbuf.protocol.wire.AtMost;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.FormerComponents;
 import org.evbuf.protocol.wire.Usually;
@@ -47,11 +48,12 @@ public record RunSettings(
     @Usually("ONE_STAGE") Stages stages,
     @Usually("WHOLE_BUFFER") int maxFillPercent,
     @Usually("NO_HEAD_START") int headStartMs,
-    @Usually("NO_PARTIAL_STREAMS") List<PartialStream> partialStreams,
+    @Usually("NO_PARTIAL_STREAMS") @AtMost(PartialStream.MAX_TEXT_LENGTH)
+        List<PartialStream> partialStreams,
     @Usually("NO_BLOCKS") Blocks blocks,
-    @Usually("NO_KEPT_SPANS") List<KeptSpan> keptSpans,
+    @Usually("NO_KEPT_SPANS") @AtMost(KeptSpan.MOST) List<KeptSpan> keptSpans,
     @Usually("NO_TYPES") TriggerTypes types,
-    @Usually("NO_ENDINGS") List<Ending> endings) {
+    @Usually("NO_ENDINGS") @AtMost(2 * Ending.MOST_BLOCKS + 1) List<Ending> endings) {
 
   /** When a run gets {@link Judges}. With one replica, or under three groups, it never does. */
   public enum StandIns {

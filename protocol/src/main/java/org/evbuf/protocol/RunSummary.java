@@ -2,6 +2,7 @@ package org.evbuf.protocol;
 
 import java.util.List;
 import java.util.Optional;
+import org.evbuf.protocol.wire.AtMost;
 
 /**
  * What a run has cost the detector. The times are the controller's, in milliseconds since 1970.
@@ -30,7 +31,8 @@ public record RunSummary(
    *
    * @param afterEvent the highest, unsigned, of which it is known to have saved a fragment
    */
-  public record UnclosedWriter(String name, Optional<Long> afterEvent) {
+  public record UnclosedWriter(
+      @AtMost(ClientName.MAX_BYTES) String name, Optional<Long> afterEvent) {
     public UnclosedWriter {
       name = ClientName.of(name);
     }

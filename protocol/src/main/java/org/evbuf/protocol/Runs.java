@@ -1,6 +1,7 @@
 package org.evbuf.protocol;
 
 import java.util.List;
+import org.evbuf.protocol.wire.AtMost;
 
 /**
  * The runs whose events a claim takes, both ends included.
@@ -14,16 +15,16 @@ import java.util.List;
 public record Runs(
     long first,
     long last,
-    List<String> streams,
-    String stage,
-    List<Stream> shunned,
-    List<String> types) {
+    @AtMost(value = Runs.MAX_STREAMS, each = Limits.MAX_TEXT_BYTES) List<String> streams,
+    @AtMost(Limits.MAX_TEXT_BYTES) String stage,
+    @AtMost(Runs.MAX_STREAMS) List<Stream> shunned,
+    @AtMost(value = Limits.MAX_TYPES, each = Limits.MAX_TEXT_BYTES) List<String> types) {
   public static final Runs ALL = new Runs(0, Limits.MAX_RUN);
 
   public static final int MAX_STREAMS = 256;
 
   /** One run's stream. */
-  public record Stream(long run, String name) {
+  public record Stream(long run, @AtMost(Limits.MAX_TEXT_BYTES) String name) {
     public Stream {
       checkStream(name);
     }

@@ -1,10 +1,11 @@
 package org.evbuf.protocol;
 
 import java.util.Arrays;
+import org.evbuf.protocol.wire.AtMost;
 import org.jspecify.annotations.Nullable;
 
 /** Which of an event's fragments to read: all, or those of the listed subdetectors. */
-public record Selection(boolean all, int[] subdetectors) {
+public record Selection(boolean all, @AtMost(Limits.MAX_SUBDETECTORS) int[] subdetectors) {
   public static final Selection ALL = new Selection(true, new int[0]);
   public static final Selection NONE = new Selection(false, new int[0]);
 

@@ -1,12 +1,13 @@
 package org.evbuf.protocol;
 
 import java.util.List;
+import org.evbuf.protocol.wire.AtMost;
 
 /**
  * The readout that made the next so many rows of a message of puts. A gateway's message has
  * several.
  */
-public record Sender(String name, int rows) {
+public record Sender(@AtMost(ClientName.MAX_BYTES) String name, int rows) {
   public Sender {
     if (rows < 1) {
       throw new IllegalArgumentException("a sender has a row or more");
@@ -20,7 +21,7 @@ public record Sender(String name, int rows) {
     for (Sender sender : senders) {
       rows += sender.rows;
     }
-    if (rows * FragmentTable.ROW_BYTES > table.length) {
+    if (rows > new FragmentTable(table).count()) {
       throw new IllegalArgumentException("the senders have more rows than their message");
     }
   }

@@ -11,7 +11,7 @@ import java.util.regex.Pattern;
 /** Numbers and lists as people type them, on the command line and to a gateway alike. */
 public final class Spelling {
   /** Each piece may stand for a range of tens of thousands, so their number is bounded too. */
-  private static final int MAX_LIST_NUMBERS = 1 << 17;
+  private static final int MAX_LIST_NUMBERS = Limits.MAX_LISTED_NUMBERS;
 
   private static final Pattern SEPARATOR = Pattern.compile("\\s*+,\\s*+|\\s++");
   private static final Pattern SPACES = Pattern.compile("\\s++");

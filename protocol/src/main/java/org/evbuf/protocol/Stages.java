@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.evbuf.protocol.wire.AtMost;
 
 /**
  * The stages that a run's events go through, and when each may be claimed. The filters' stages are
@@ -13,7 +14,10 @@ import java.util.stream.IntStream;
  * @param held a bit for each stage that gives out no claims
  * @param claimAfterMs how long an event that has been built waits before a filter can claim it
  */
-public record Stages(List<String> names, int held, int claimAfterMs) {
+public record Stages(
+    @AtMost(value = Stages.MOST_FILTERS, each = Limits.MAX_TEXT_BYTES) List<String> names,
+    int held,
+    int claimAfterMs) {
   public static final int MOST_FILTERS = 8;
 
   /** The number of the archivers' stage, however many come before it. */
@@ -80,6 +84,10 @@ public record Stages(List<String> names, int held, int claimAfterMs) {
 
   public boolean holds(int stage) {
     return (held & (1 << stage)) != 0;
+  }
+
+  public boolean holdsOnlyItsOwn() {
+    return (held & ~(1 << ARCHIVE)) >>> filters() == 0;
   }
 
   public List<String> heldNames() {

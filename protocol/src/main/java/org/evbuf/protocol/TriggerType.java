@@ -4,13 +4,16 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Pattern;
+import org.evbuf.protocol.wire.AtMost;
 
 /**
  * A kind of event, and the subdetectors that it reads out.
  *
  * @param words the subdetectors' bits, as {@link BitSet#toLongArray} gives them
  */
-public record TriggerType(String name, List<Long> words) {
+public record TriggerType(
+    @AtMost(Limits.MAX_TEXT_BYTES) String name,
+    @AtMost(Limits.MAX_SUBDETECTORS / Long.SIZE) List<Long> words) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_-]{0,31}");
 
   public TriggerType {

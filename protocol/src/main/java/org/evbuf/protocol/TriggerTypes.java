@@ -4,12 +4,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.evbuf.protocol.wire.AtMost;
 
 /**
  * A run's trigger types, which never change. They are numbered from 1 in their order. In a run that
  * declares none, every event has the number {@link #UNTYPED} and the empty name.
  */
-public record TriggerTypes(List<TriggerType> all) {
+public record TriggerTypes(@AtMost(Limits.MAX_TYPES) List<TriggerType> all) {
   public static final TriggerTypes NONE = new TriggerTypes(List.of());
 
   public static final int UNTYPED = 0;

@@ -54,13 +54,25 @@ final class ChangedLayout implements Layout {
   /** The layout of the record's present components is all of it, if they never changed. */
   static Layout around(Layout current, Class<?> record, Layouts atLevel) {
     List<Former> formers =
-        Stream.<Executable[]>of(record.getDeclaredConstructors(), record.getDeclaredMethods())
-            .flatMap(Arrays::stream)
-            .filter(maker -> maker.isAnnotationPresent(FormerComponents.class))
+        makersOf(record)
             .map(maker -> Former.of(maker, atLevel))
             .sorted(Comparator.comparingInt(Former::nextMark).reversed())
             .toList();
     return formers.isEmpty() ? current : new ChangedLayout(current, formers);
+  }
+
+  private static Stream<Executable> makersOf(Class<?> record) {
+    return Stream.<Executable[]>of(record.getDeclaredConstructors(), record.getDeclaredMethods())
+        .flatMap(Arrays::stream)
+        .filter(maker -> maker.isAnnotationPresent(FormerComponents.class));
+  }
+
+  /** The byte that precedes the record's present components, or 0 if none does. */
+  static int markOf(Class<?> record) {
+    return -makersOf(record)
+        .mapToInt(maker -> maker.getAnnotation(FormerComponents.class).before())
+        .max()
+        .orElse(0);
   }
 
   private static Function<ByteBuf, Object> readerOf(Parameter parameter, Layouts atLevel) {

@@ -247,7 +247,9 @@ public final class Reporter {
 
   /** A client's puts have ended unsaved. */
   public void note(List<RefusalReport.OfRun> runs) {
-    runs.forEach(refusals::add);
+    runs.stream()
+        .filter(each -> cachedMap.map().run(each.run()).isPresent())
+        .forEach(refusals::add);
   }
 
   private List<Integer> changingOwner() {
