@@ -136,12 +136,7 @@ public final class ControllerService {
     NodeLiveness current = liveness();
     if (current != null) {
       current.tick();
-      List<Request.ToController> closes =
-          endings.tick(records().map(), clockMs.getAsLong(), recorder::isBusy);
-      if (waiting.isEmpty()) {
-        closes.forEach(
-            close -> waiting.add(new WaitingCommand(close, null, term, () -> true, reply -> {})));
-      }
+      endings.tick(clockMs.getAsLong(), recorder::isBusy);
     }
     editNext();
   }
@@ -158,6 +153,7 @@ public final class ControllerService {
       return;
     }
     if (!editing) {
+      endings.follow(records().map(), clockMs.getAsLong());
       records().skipFor(term).ifPresent(skip -> commit(skip, reply -> {}));
     }
     if (!editing
@@ -168,6 +164,9 @@ public final class ControllerService {
       if (planSoon) {
         commit(edit, reply -> {});
       }
+    }
+    if (!editing && endings.anyIsDue(records().map())) {
+      takeCommands(current);
     }
     while (!editing && !waiting.isEmpty()) {
       takeCommands(current);
@@ -378,8 +377,7 @@ public final class ControllerService {
             identityDraw);
     List<Consumer<Reply>> answers = new ArrayList<>();
     boolean tried = false;
-    while (!waiting.isEmpty()
-        && editCodec().size(commands.edit()) < Planner.MAX_RUN_BYTES_PER_EDIT) {
+    while (!waiting.isEmpty() && hasRoom(commands)) {
       WaitingCommand command = waiting.remove();
       boolean tries = command.request instanceof Request.TryCommit;
       tried |= tries;
@@ -388,12 +386,22 @@ public final class ControllerService {
           outcome ->
               command.caller.accept(outcome instanceof Reply.Done ? orMap(decided) : outcome));
     }
+    // Last, as any order may have lengthened a wait.
+    for (Request.ToController close : endings.dueCloses(commands.map())) {
+      if (hasRoom(commands)) {
+        commands.decide(close);
+      }
+    }
     Consumer<Reply> answerAll = outcome -> answers.forEach(answer -> answer.accept(outcome));
     if (commands.edit().isEmpty() && !tried) {
       answerAll.accept(new Reply.Done());
     } else {
       commit(commands.edit(), answerAll);
     }
+  }
+
+  private boolean hasRoom(AdminCommands commands) {
+    return editCodec().size(commands.edit()) < Planner.MAX_RUN_BYTES_PER_EDIT;
   }
 
   private @Nullable Reply decide(WaitingCommand command, AdminCommands commands) {
@@ -406,8 +414,8 @@ public final class ControllerService {
       return new Reply.Refused(Answer.NO_MAJORITY, OrderOrigin.OVERTAKEN);
     }
     Reply decided = commands.decide(command.request);
-    if (command.request instanceof Request.End order && decided instanceof Reply.Run) {
-      endings.onOrder(order);
+    if (command.request instanceof Request.End order && decided instanceof Reply.Run ending) {
+      endings.onOrder(order.ending(), ending.run(), clockMs.getAsLong());
     }
     if (command.send != null && decided instanceof Reply.Run done) {
       if (records().map().run(done.run().run()).isEmpty()) {

@@ -91,7 +91,6 @@ public final class AdminCommands {
   private final long identityDraw;
   private final MapEdit edit;
 
-  /** The committed map, with the edit so far. */
   private ClusterMap map;
 
   /** The group list that new runs get, once it has been worked out. */
@@ -128,6 +127,11 @@ public final class AdminCommands {
   /** The edit that must commit before any answer is given. It may be empty. */
   public MapEdit edit() {
     return edit;
+  }
+
+  /** The committed map, with the edit so far. */
+  public ClusterMap map() {
+    return map;
   }
 
   /** Returns the answer, or null if that is the map. */

@@ -66,7 +66,9 @@ class LastEventsTest {
     closeBlock(0);
 
     assertThat(endings()).containsExactly(ofBlock(17));
-    assertThat(new EndingWaits().tick(cluster.map, 1, run -> false)).isEmpty();
+    EndingWaits waits = new EndingWaits();
+    waits.follow(cluster.map, 1);
+    assertThat(waits.dueCloses(cluster.map)).isEmpty();
     assertThat(end(ofBlock(17))).isInstanceOf(Reply.Run.class);
     assertThat(((Reply.Refused) end(ofBlock(18))).message()).contains("block 0 ended at event 17");
   }

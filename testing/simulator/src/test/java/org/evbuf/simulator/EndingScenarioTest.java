@@ -5,15 +5,20 @@ import static org.evbuf.simulator.Scenario.RUN;
 import static org.evbuf.simulator.Scenario.bytes;
 
 import java.time.Duration;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.Incomplete;
+import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.load.CheckedClient;
+import org.evbuf.simulator.load.Pending;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,6 +91,30 @@ public class EndingScenarioTest {
     scenario.pass(8_000);
     scenario.save(10);
     assertThat(put(11, 0)).isEqualTo(Answer.RUN_CLOSED);
+  }
+
+  /** The gaps between the two orders cover a tick, and the commit of the first. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLongerWaitHoldsHoweverCloselyItFollows(boolean ofBlocks) {
+    scenario = new Scenario(3, RunSettings.of(2));
+    CheckedClient other = scenario.simulation.newClient(Role.OPERATOR);
+    for (int gapMs = 0; gapMs < 30; gapMs++) {
+      long run = RUN + 1 + gapMs;
+      scenario.simulation.insist(() -> other.openRun(run, RunSettings.of(2).withBlockSize(BLOCK)));
+      Function<Duration, Ending> ending =
+          wait -> ofBlocks ? Ending.ofBlock(0, 10, wait) : Ending.ofRun(10, wait);
+      Pending<RunRecord> first =
+          scenario.simulation.operator().end(run, ending.apply(Duration.ofMillis(300)));
+      scenario.pass(gapMs);
+      Pending<RunRecord> second = other.end(run, ending.apply(Ending.LONGEST_WAIT));
+      assertThat(scenario.simulation.await(first).answer()).isEqualTo(Answer.OK);
+      assertThat(scenario.simulation.await(second).answer()).isEqualTo(Answer.OK);
+      scenario.pass(507);
+      assertThat(scenario.simulation.await(scenario.readout.put(new Key(run, 5, 0), bytes("late"))))
+          .extracting(Pending::answer)
+          .isEqualTo(Answer.SAVED);
+    }
   }
 
   @Test

@@ -31,6 +31,7 @@ import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RunChange;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.SpanLedger;
@@ -144,7 +145,7 @@ public final class Checker {
     return () -> history.knownClosedAt = Math.min(history.knownClosedAt, ++moment);
   }
 
-  public Runnable end(long run, Ending ending) {
+  public Consumer<RunRecord> end(long run, Ending ending) {
     return run(run).endings.onSent(ending);
   }
 

@@ -2,9 +2,11 @@ package org.evbuf.simulator.check;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.evbuf.checker.HistoryClock;
 import org.evbuf.protocol.Ending;
+import org.evbuf.protocol.RunRecord;
 
 /** A close at an event shuts out the later events at once, and no other before its wait is over. */
 final class EndingRules {
@@ -16,16 +18,25 @@ final class EndingRules {
   private final List<Sent> sent = new ArrayList<>();
   private final List<Ending> acknowledged = new ArrayList<>();
 
+  /** Those that came before their close, which must therefore wait for each. */
+  private final List<Sent> awaited = new ArrayList<>();
+
   EndingRules(long blockSize, HistoryClock clock, LongSupplier nowMs) {
     this.blockSize = blockSize;
     this.clock = clock;
     this.nowMs = nowMs;
   }
 
-  /** Returns what to run once the order is acknowledged. */
-  Runnable onSent(Ending ending) {
-    sent.add(new Sent(ending, nowMs.getAsLong()));
-    return () -> acknowledged.add(ending);
+  /** Returns what takes the order's acknowledgement. */
+  Consumer<RunRecord> onSent(Ending ending) {
+    Sent order = new Sent(ending, nowMs.getAsLong());
+    sent.add(order);
+    return record -> {
+      acknowledged.add(ending);
+      if (record.openEndings().stream().anyMatch(open -> open.block().equals(ending.block()))) {
+        awaited.add(order);
+      }
+    };
   }
 
   boolean shutOut(long event) {
@@ -55,6 +66,13 @@ final class EndingRules {
   }
 
   private boolean mayBeOver(Sent order) {
+    return mayHavePassed(order)
+        && awaited.stream()
+            .filter(other -> other.ending.block().equals(order.ending.block()))
+            .allMatch(this::mayHavePassed);
+  }
+
+  private boolean mayHavePassed(Sent order) {
     return clock.mayHavePassed(order.atMs, nowMs.getAsLong(), order.ending.waitMs());
   }
 

@@ -267,9 +267,8 @@ public final class CheckedClient {
   }
 
   public Pending<RunRecord> end(long run, Ending ending) {
-    Runnable ended = checker.end(run, ending);
-    return admin("end " + run + ": " + ending, admin -> admin.end(run, ending))
-        .onValue(record -> ended.run());
+    Consumer<RunRecord> ended = checker.end(run, ending);
+    return admin("end " + run + ": " + ending, admin -> admin.end(run, ending)).onValue(ended);
   }
 
   public Pending<BlockLedger> blockLedger(long run, long block) {
