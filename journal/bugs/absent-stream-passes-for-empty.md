@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** They share `ArchiveListing`, which reports every such place. A manifest stays while any of its files may be out of sight.
 
-**Test.** `VolumesTest.neitherAMoverNorAReplayTakesAStreamsAbsentVolumeForEmpty`, `ManifestTest.itStaysWhileAStreamsFolderIsAway` and `ReplayTest.aStreamWhoseLinkLeadsNowhereFailsIt`.
+**Test.** `VolumesTest.oneStreamsVolumeFailsThatStreamAlone`, `ManifestTest.itStaysWhileAStreamsFolderIsAway` and `ReplayTest.aStreamWhoseLinkLeadsNowhereFailsIt`.

@@ -10,4 +10,4 @@ Status: fixed
 
 **Fix.** It also asks which expected mount points lie below each folder, and aren't there.
 
-**Test.** `VolumesTest.aListingMissesAVolumeWhoseMountPointWentWithIt`.
+**Test.** `VolumesTest.oneStreamsVolumeFailsThatStreamAlone`.

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** The archiver made whatever folders its path lacked.
 
-**Fix.** [Known volumes must be mounted](../decisions/absent-volumes.md), before and after each file. That holds for `dump` and `--move-to` too, and `scan`, `read` and `credentials` look before they write. No path of any command may be an address. At first this missed [links in fstab](fstab-volume-behind-a-link.md) and [users without a home](archiver-forgets-its-volume.md).
+**Fix.** [Known volumes must be mounted](../decisions/absent-volumes.md), before and after each file. That holds for `dump` and `--move-to` too. No path of any command may be an address. At first this missed [links in fstab](fstab-volume-behind-a-link.md) and [users without a home](archiver-forgets-its-volume.md).
 
 A run's or stream's folder on a volume of its own could not be written at all, since no rename crosses volumes. It now has its own `.partial`.
 

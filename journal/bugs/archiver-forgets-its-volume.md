@@ -12,4 +12,6 @@ Status: fixed
 
 **Cost.** A container that can write to neither place needs `XDG_STATE_HOME`.
 
-**Test.** In `VolumesTest`: `aUserWithoutAHomeHasAListElsewhere` and `aVolumeThatNoLaterStartWouldKnowOfIsRefused`.
+[Every archive has a marker](../decisions/absent-volumes.md#every-folder-has-a-marker) since 0.18.0, in place of that fix.
+
+**Test.** `VolumesTest.aStartNeedsNoListToMissAVolume`.

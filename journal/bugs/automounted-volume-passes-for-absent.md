@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** It is read after each look.
 
-**Test.** `VolumesTest.aVolumeCountsThoughOnlyAWalkThroughItHasMountedIt`.
+[Every archive has a marker](../decisions/absent-volumes.md#every-folder-has-a-marker) since 0.18.0, in place of that fix.
+
+**Test.** None: the look for the marker is what mounts such a volume.

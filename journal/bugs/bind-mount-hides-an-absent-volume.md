@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** It goes by [which folder of which file system is mounted there](../decisions/absent-volumes.md#what-is-mounted-there). So do the mover, a replay and a dump. [A marker](folder-of-the-same-path-passes.md) has since replaced the folder's name.
 
-**Tests.** `VolumesTest.aMountPointThatIsBoundOntoItselfIsNoVolume`, and the fifteen after it.
+[Every archive has a marker](../decisions/absent-volumes.md#every-folder-has-a-marker) since 0.18.0, in place of that fix.
+
+**Tests.** `VolumesTest.nothingElseThatIsMountedThereDoes` and `MarkingTest.aMountPointThatIsBoundOntoItselfIsNoVolume`.

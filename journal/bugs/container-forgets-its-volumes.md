@@ -16,4 +16,6 @@ Status: fixed
 
 **Cost.** A container that archives to a volume needs a line in its fstab, and so does a machine without a disk.
 
-**Tests.** `VolumesTest.aListInAContainersOwnLayerVouchesForNoVolume`, and the four after it.
+[Every archive has a marker](../decisions/absent-volumes.md#every-folder-has-a-marker) since 0.18.0, in place of that fix.
+
+**Test.** `VolumesTest.aStartNeedsNoListToMissAVolume`.

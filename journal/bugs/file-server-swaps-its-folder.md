@@ -10,4 +10,4 @@ Meanwhile: let the server export the folder only while its volume is mounted, as
 
 **When.** The archiver's own mount stays, while the server's volume goes and returns twice, each time between the right two calls. The server must find files by their paths, and not refuse the old handles.
 
-**Why no fix exists.** Only [the marker](../decisions/absent-volumes.md#a-marker-in-place-of-the-path) tells the server's two folders apart, and no call both looks at it and writes. Such a server may answer each call from either folder.
+**Why no fix exists.** Only [the marker](../decisions/absent-volumes.md#every-folder-has-a-marker) tells the server's two folders apart, and no call both looks at it and writes. Such a server may answer each call from either folder.

@@ -12,4 +12,6 @@ Status: fixed
 
 **Fix.** [A marker](../decisions/absent-volumes.md#a-marker-in-place-of-the-path) replaces the rule about paths, and covers network file systems too.
 
-**Tests.** `VolumesTest.aContainerGetsNoOtherDisksFolderOfTheSamePath`, and the four after it.
+[Every archive has a marker](../decisions/absent-volumes.md#every-folder-has-a-marker) since 0.18.0, in place of that fix.
+
+**Tests.** `VolumesTest.nothingElseThatIsMountedThereDoes` and `MarkingTest.aMountPointThatIsBoundOntoItselfIsNoVolume`.

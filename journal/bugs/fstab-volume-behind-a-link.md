@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** Paths in fstab are resolved too. That happens once, on another thread and with a wait of 5 s at most, as an unrelated dead mount may hang it.
 
-**Test.** `VolumesTest.fstabMayNameTheVolumeThroughALink`.
+[Every archive has a marker](../decisions/absent-volumes.md#every-folder-has-a-marker) since 0.18.0, in place of that fix.
+
+**Test.** `MarkingTest.aMountPointMayBeNamedThroughALink`.

@@ -12,4 +12,6 @@ Status: fixed
 
 **Cost.** A second pass over the process's descriptors for each file. It was not measured.
 
-**Tests.** `VolumesTest.soDoesOneThatKeepsItsIdWhileItIsMovedAwayOrCovered` and `theKernelDoesNotTakeAPinForItsDraft`.
+[Open folders](covered-volume-misses-a-sync.md) have since replaced the pin.
+
+**Test.** `VolumesTest.soDoesOneThatIsThereForEveryLookAndForNoWrite`.

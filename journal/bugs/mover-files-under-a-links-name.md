@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** Of all such paths, the mover takes the one that matches the file's run and stream.
 
-**Test.** `MovingFilesTest.aFileArrivesUnderItsOwnPathWhateverLinksLeadToIt`.
+**What that missed.** A file that came after the walk had passed its run's folder was listed only through the link. That still failed one trial in three. The mover now also tries the path that the file's run and stream give, whether it was listed or not.
+
+**Tests.** `MovingFilesTest.aFileArrivesUnderItsOwnPathWhateverLinksLeadToIt` and `soDoesOneThatOnlyALinkLedTo`.

@@ -16,4 +16,6 @@ A last look for the file itself was rejected: a mover may rightly have taken it,
 
 **Cost.** One more file is made and removed for each, and a pass over the process's descriptors. A kernel that names no mount leaves the three looks, and so does [a file server's own volume](file-server-swaps-its-folder.md).
 
-**Tests.** `VolumesTest.aVolumeThatIsBackByAFilesEndFailsItToo`, `soDoesOneThatIsThereForEveryLookAndForNoWrite` and `theKernelNamesAPinsMountAsItsTableDoes`.
+[Open folders](covered-volume-misses-a-sync.md) have since replaced the pin.
+
+**Tests.** `VolumesTest.aVolumeThatGoesWhileADraftIsWrittenFailsIt` and `soDoesOneThatIsThereForEveryLookAndForNoWrite`.

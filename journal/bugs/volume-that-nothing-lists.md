@@ -1,13 +1,13 @@
 # An archiver writes beneath an unmounted volume that nothing on its machine lists
 
-Status: limit
-
-Harm: loss
-
-Meanwhile: list the volume in `/etc/fstab`. Hidden files show again when the volume is unmounted.
+Status: fixed
 
 **Found by** the journal's auditor, a model.
 
-**When.** No fstab has the volume, and no list of the user does: it was never written to, or the lists have been deleted. [Lists that can be seen not to last](container-forgets-its-volumes.md) are refused. The folder beneath also passes if someone has [marked](../decisions/absent-volumes.md#a-marker-in-place-of-the-path) it, by mistake or before there was a volume.
+**When.** No fstab had the volume, and no list of the user did: it was never written to, or the lists had been deleted.
 
-**Why no fix exists.** Take one machine on which `/data` is a plain empty folder, and another on which someone will later mount a volume there. Every call gives the same answer on both, and the archiver must write on the first. [The options](../decisions/absent-volumes.md) are recorded.
+**Our wrong guess.** It was filed as a limit: an empty mount point answers every call as a plain folder does, and the archiver must write to the plain one. It needn't.
+
+**Fix.** [Every archive has a marker](../decisions/absent-volumes.md#every-folder-has-a-marker). A run's or stream's empty folder that evbuf didn't make is refused too.
+
+**Tests.** `VolumesTest.aStartNeedsNoListToMissAVolume` and `soDoesOneThatWasNeverMounted`, and `MarkingTest.aStartScriptMarksNothingWhileTheVolumeIsAbsent`.

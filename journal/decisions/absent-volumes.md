@@ -1,4 +1,6 @@
-# An output folder's volume is known by its mount point
+# An archive's folder is known by a marker on its volume
+
+[The last section](#every-folder-has-a-marker) is today's rule. The others are the three that it replaced.
 
 **Problem.** An archiver makes its folders again if they are gone, since people move them away. With the volume unmounted it made them on the disk beneath, and [deleted 300 events](../bugs/archive-beneath-a-volume.md) on the strength of that.
 
@@ -51,6 +53,21 @@ The option `x-evbuf.folder`, and the merging of what fstab and the lists said of
 
 At first one case was weaker. A bound folder keeps its marker when a whole volume takes its place, and passed again whenever that volume was absent. So a list says where it has seen a whole volume, and no folder does there. Where only fstab names the mount point, as in a container, the old marker must still be removed by hand.
 
-## Limits
+## Every folder has a marker
 
-**What it can't know** is a volume that no fstab lists, and that this user has never written to: its mount point is then a folder like any other. A container that loses its lists at each restart would be in that position each time, so [its first start is refused](../bugs/container-forgets-its-volumes.md).
+Testers of 0.17.0 got past fstab and the lists [in four ordinary set-ups](../bugs/lists-of-volumes-have-gaps.md). Each time, what said that a volume was due lay somewhere else, and could be absent, stale or another process's. Sparing plain disks one command had been the wrong guess for three releases.
+
+So a folder passes only if it has a marker, and fstab and the lists are gone. `Volumes` is the one check of writers and readers. The options below were reasoned, and the chosen ones were tried with real mounts.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| How does the command know that the volume is there? | Failing on a second run, as backup tools do: a start script ignores that. Asking fstab: the old gaps | The operator names the mount point, which is never suggested. Where the mount proves nothing, a code that fits one folder at one moment |
+| May the marker lie further up? | Anywhere in the mount: [a file server's disk may lie between](../bugs/advised-marker-lies-above-the-volume.md) | Only above a run's or stream's folder |
+| How is a copy told from the original? | The path: a container has another. The inode alone: FUSE renumbers at each mount. The change time alone: `chown` sets it | The inode or the change time, and on a local disk also the path within its file system |
+| How is a stream's own volume missed? | Its marker alone: the folder beneath has none, like any plain one | The marked folder above has a register of its volumes, with their markers' ids |
+| And one that was never mounted? | A marker in every stream's folder: it gets in the way of every `rmdir` and listing | The register also has the folders that evbuf made. Any other that is empty may be a mount point |
+| What of an earlier archive at the same path? | An id in every command line: sure, but in each of `--out`, `--move-to` and a replay's paths, and whoever types one copies it from the folder in sight. The cluster remembers it: a mover and a dump have none | Marking takes its marker away, looking beneath the mounts from a namespace of its own. A running process never goes back to an older marker. [One case is left](../bugs/marked-volume-covers-a-marked-folder.md) |
+
+A file is renamed and synced through descriptors that lead down from the marked folder, whose marker is read through the same one. That replaced the open file that pinned a mount's id, and [ended the missed sync](../bugs/covered-volume-misses-a-sync.md).
+
+**Cost.** One command for each archive, destination and dump folder, and for each run's or stream's volume. Kept events wait until then. A renamed or copied archive needs it again, also to be replayed. Each new run's or stream's folder takes an empty file and two syncs. `scan`, `read` and `credentials` no longer look for volumes: they delete nothing.

@@ -102,6 +102,7 @@ class Testbed(contextlib.ExitStack):
         far = self.folder / "shipped"
         ship = f"install -D {{file}} {far}/{{name}}.part && mv {far}/{{name}}.part {far}/{{name}}"
         files = ["--out", self.folder / "spool", "--file-time", "1s", "--ship", ship]
+        self.call("mark-volume", "--trial", self.folder / "spool")
         self.archiver = self._service("archiver", "worker", "archive", "--run", 1, *files)
         self.await_health()
 

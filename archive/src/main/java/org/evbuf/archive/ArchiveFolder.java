@@ -1,13 +1,11 @@
 package org.evbuf.archive;
 
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -32,7 +30,7 @@ final class ArchiveFolder {
 
   /** Makes a folder's entries durable. */
   interface Sync {
-    void force(Path folder) throws IOException;
+    void force(OpenFolder folder) throws IOException;
   }
 
   interface Content {
@@ -58,32 +56,32 @@ final class ArchiveFolder {
   private Optional<Shipper> shipper = Optional.empty();
   private boolean ownerOnly;
 
-  /** Creates the folder if need be, so that a wrong path shows before any event is claimed. */
+  /** Fails unless the folder is marked, so that a wrong path shows before any event is claimed. */
   ArchiveFolder(Path out) throws IOException {
-    this(out, ArchiveFolder::force);
+    this(out, OpenFolder::force);
   }
 
   ArchiveFolder(Path out, Sync sync) throws IOException {
-    this(out, sync, Volumes.local());
+    this(new Volumes(checkName(out)), sync);
   }
 
-  ArchiveFolder(Path out, Sync sync, Volumes volumes) throws IOException {
-    checkName(out);
+  ArchiveFolder(Volumes volumes, Sync sync) throws IOException {
     this.sync = sync;
     this.volumes = volumes;
-    root = out.toAbsolutePath();
+    root = volumes.given();
     try {
-      createFolders();
+      rootsPartials();
     } catch (IOException failure) {
-      throw new IOException("can't archive to " + out + ": " + failure, failure);
+      throw new IOException("can't archive to " + root + ": " + failure, failure);
     }
   }
 
-  static void checkName(Path folder) {
+  static Path checkName(Path folder) {
     if (folder.toString().isEmpty()) {
       throw new IllegalArgumentException("the folder's name is empty: write . for the current one");
     }
     LocalPath.check(folder.toString());
+    return folder;
   }
 
   Path resolve(Path relative) {
@@ -125,7 +123,7 @@ final class ArchiveFolder {
     } catch (IOException failure) {
       // Its events stay in the buffer, and each further try would leave another copy. But a
       // manifest may already list a file whose note has appeared.
-      throw noted.get() ? failure : afterRemoving(List.of(resolve(name)), failure);
+      throw noted.get() ? failure : afterRemoving(resolve(name), failure);
     }
     return shipper.isPresent() ? name : resolve(name);
   }
@@ -141,7 +139,7 @@ final class ArchiveFolder {
       add(resolve(name), content);
       return;
     }
-    Path partial = newPartial(root);
+    Path partial = newPartial(rootsPartials());
     try {
       write(content, partial, accessIn(root));
       ship(partial, name);
@@ -181,25 +179,23 @@ final class ArchiveFolder {
     return shipper.map(Shipper::longestWait).orElse(Duration.ZERO);
   }
 
-  Volumes.Mounts mounts() throws IOException {
-    return volumes.mounts();
+  Volumes volumes() {
+    return volumes;
   }
 
   /** Returns once the root's disk has taken a write. */
   void probe() throws IOException {
-    Path partial = newPartial(root);
-    try {
+    Path partial = newPartial(rootsPartials());
+    try (OpenFolder open = OpenFolder.at(root)) {
       write(draft -> draft.write(0), partial, Access.OWNER);
-      sync.force(root);
+      sync.force(open);
     } finally {
       Files.deleteIfExists(partial);
     }
   }
 
-  private Path newPartial(Path folder) throws IOException {
-    createFolders();
-    return partialsFor(folder)
-        .resolve(UUID.randomUUID() + "." + shipTime().toSeconds() + "s" + PARTIAL);
+  private Path newPartial(Path partials) {
+    return partials.resolve(UUID.randomUUID() + "." + shipTime().toSeconds() + "s" + PARTIAL);
   }
 
   /** As {@link #add}, with the bytes of another file. */
@@ -221,117 +217,98 @@ final class ArchiveFolder {
 
   private void add(Path file, Content content, Runnable onAppeared) throws IOException {
     Path folder = Objects.requireNonNull(file.getParent());
-    Path partial = newPartial(folder);
-    try (MountPin pin = pinBeside(partial, folder)) {
+    Path rootsPartials = rootsPartials();
+    Volumes.Place place;
+    Path partials;
+    try {
+      place = volumes.requireToWrite(folder);
+      partials = partialsFor(place);
+    } catch (IOException failure) {
+      throw failureOf(folder, failure);
+    }
+    Path partial = newPartial(partials);
+    try {
+      write(content, partial, accessIn(folder));
+    } catch (IOException failure) {
+      throw afterRemoving(
+          partial, partials.equals(rootsPartials) ? failure : failureOf(folder, failure));
+    }
+    try (OpenFolder top = OpenFolder.at(place.top())) {
+      publish(partial, top, place, Objects.requireNonNull(file.getFileName()), onAppeared);
+    } catch (IOException failure) {
+      boolean ofRoot =
+          !(failure instanceof PartialFailure) && rootsPartials.startsWith(place.top());
+      throw afterRemoving(partial, ofRoot ? failure : failureOf(folder, failure));
+    }
+  }
+
+  /**
+   * Goes by descriptors from the marked folder down, so the file and its syncs are on that volume
+   * whatever is mounted meanwhile. A draft that has landed elsewhere isn't found.
+   *
+   * @throws PartialFailure if the marked folder itself isn't at fault
+   */
+  private void publish(
+      Path partial, OpenFolder top, Volumes.Place place, Path name, Runnable onAppeared)
+      throws IOException {
+    Path folder = place.folder();
+    place.marker().requireIn(top);
+    try {
+      Files.createDirectories(folder, accessIn(folder).ofFolder());
+      OpenFolder own = top.open(folder);
       try {
-        Content pinned =
-            draft -> {
-              pin.noteDraft(draft.path);
-              content.writeTo(draft);
-            };
-        write(pinned, partial, accessIn(folder));
-        publish(partial, file, onAppeared);
-      } catch (IOException failure) {
-        throw afterRemoving(List.of(partial), failureOfDraft(partial, folder, failure));
+        top.open(partial.resolveSibling("")).rename(partial.getFileName(), own, name);
+      } finally {
+        // Over a network, a rename may fail and yet have happened.
+        if (!Files.exists(partial)) {
+          onAppeared.run();
+        }
       }
       // Every level, every time: another archiver may have made a folder and died before its sync.
-      sync.force(root);
-      syncBelowRoot(folder);
-      // The file counts only if it is on the volume that is there now.
-      pin.requireOn(volumes.requireNoted(folder));
-    }
-  }
-
-  private MountPin pinBeside(Path partial, Path folder) throws IOException {
-    try {
-      return volumes.pin(partial.resolveSibling("pin-" + partial.getFileName()));
+      for (Path at = folder; !at.equals(top.path()); at = at.resolveSibling("")) {
+        sync.force(at.equals(folder) ? own : top.open(at));
+      }
     } catch (IOException failure) {
-      throw failureOfDraft(partial, folder, failure);
+      throw failureOf(folder, failure);
     }
-  }
-
-  private IOException failureOfDraft(Path partial, Path folder, IOException cause) {
-    return partial.startsWith(root.resolve(PARTIAL)) ? cause : failureOf(folder, cause);
+    sync.force(top);
+    // A file server may find even open folders by their paths.
+    place.marker().requireIn(top);
   }
 
   private static PartialFailure failureOf(Path folder, IOException cause) {
-    return new PartialFailure("can't add to " + folder + ": " + cause, cause);
+    return cause instanceof PartialFailure named
+        ? named
+        : new PartialFailure("can't add to " + folder + ": " + cause, cause);
   }
 
   /** The highest place from which a file can be renamed into the folder. */
-  private Path partialsFor(Path folder) throws PartialFailure {
-    try {
-      Volumes.Volume volume = volumes.requireNoted(folder);
-      Path level = root;
-      for (Path name : root.relativize(folder)) {
-        if (volumes.require(level.resolve(PARTIAL)).equals(volume)) {
-          break;
-        }
-        level = level.resolve(name);
+  private Path partialsFor(Volumes.Place place) throws IOException {
+    MountInfo mounted = volumes.mounts();
+    Path level = place.top();
+    for (Path name : place.top().relativize(place.folder())) {
+      Path partials = level.resolve(PARTIAL);
+      if (!Files.isSymbolicLink(partials)
+          && mounted.at(partials).equals(mounted.at(place.folder()))) {
+        break;
       }
-      return Files.createDirectories(level.resolve(PARTIAL), accessIn(level).ofFolder());
-    } catch (IOException failure) {
-      throw failureOf(folder, failure);
+      level = level.resolve(name);
     }
+    return Files.createDirectories(level.resolve(PARTIAL), accessIn(level).ofFolder());
   }
 
-  private void publish(Path partial, Path file, Runnable onAppeared) throws PartialFailure {
-    Path folder = file.resolveSibling("");
-    try {
-      // So that no folder is made beneath a volume that went meanwhile.
-      volumes.requireNoted(folder);
-      Files.createDirectories(Volumes.realPath(folder), accessIn(folder).ofFolder());
-      Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
-    } catch (IOException failure) {
-      throw failureOf(folder, failure);
-    } finally {
-      // Over a network, a rename may fail and yet have happened.
-      if (!Files.exists(partial)) {
-        onAppeared.run();
-      }
-    }
+  private Path rootsPartials() throws IOException {
+    Path top = volumes.requireToWrite(root).top();
+    return Files.createDirectories(top.resolve(PARTIAL), accessIn(top).ofFolder());
   }
 
-  private void syncBelowRoot(Path folder) throws PartialFailure {
+  private static IOException afterRemoving(Path file, IOException failure) {
     try {
-      syncUpTo(folder, root.resolve(root.relativize(folder).getName(0)));
-    } catch (IOException failure) {
-      throw new PartialFailure("can't sync " + folder + ": " + failure, failure);
-    }
-  }
-
-  private static IOException afterRemoving(List<Path> paths, IOException failure) {
-    try {
-      for (Path path : paths) {
-        Files.deleteIfExists(path);
-      }
+      Files.deleteIfExists(file);
     } catch (IOException another) {
       failure.addSuppressed(another);
     }
     return failure;
-  }
-
-  /** Before every file too, as whoever moves the files away may take the folders along. */
-  private synchronized void createFolders() throws IOException {
-    volumes.requireNoted(root);
-    Path partials = root.resolve(PARTIAL);
-    List<Path> made = new ArrayList<>(List.of(partials));
-    Path existing = root;
-    while (!Files.exists(existing) && existing.getParent() != null) {
-      made.add(existing);
-      existing = existing.getParent();
-    }
-    // Who else may read is for an operator to say, by making the folder.
-    Access access = existing.equals(root) ? accessIn(root) : Access.OWNER;
-    Files.createDirectories(partials, access.ofFolder());
-    if (!existing.equals(root)) {
-      try {
-        syncUpTo(root, existing);
-      } catch (IOException failure) {
-        // Or the next try would find them, and take them for durable.
-        throw afterRemoving(made, failure);
-      }
-    }
   }
 
   private static void write(Content content, Path partial, Access access) throws IOException {
@@ -360,18 +337,6 @@ final class ArchiveFolder {
       }
     } catch (DirectoryIteratorException failure) {
       throw failure.getCause();
-    }
-  }
-
-  private void syncUpTo(Path folder, Path top) throws IOException {
-    for (Path at = folder; at != null && at.startsWith(top); at = at.getParent()) {
-      sync.force(at);
-    }
-  }
-
-  static void force(Path folder) throws IOException {
-    try (FileChannel channel = FileChannel.open(folder)) {
-      channel.force(true);
     }
   }
 }

@@ -27,9 +27,10 @@ import java.util.TreeMap;
  */
 record ArchiveListing(
     Collection<List<Path>> files, Map<Path, IOException> unread, Set<Path> folders) {
-  static ArchiveListing of(Path root, Volumes.Mounts mounts) throws IOException {
-    Walk walk = new Walk(mounts);
-    Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, walk);
+  static ArchiveListing of(Volumes volumes) throws IOException {
+    Walk walk = new Walk(volumes);
+    Files.walkFileTree(
+        volumes.given(), Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, walk);
     return new ArchiveListing(walk.files.values(), walk.unread, walk.folders);
   }
 
@@ -46,24 +47,33 @@ record ArchiveListing(
   private static final class Walk extends SimpleFileVisitor<Path> {
     /** They hold no archive's files, and the last is closed to all but root. */
     private static final List<String> SKIPPED =
-        List.of(ArchiveFolder.PARTIAL, BlockNotes.FOLDER, "lost+found");
+        List.of(
+            ArchiveFolder.PARTIAL,
+            BlockNotes.FOLDER,
+            VolumeMarker.FOLDER,
+            FolderRegister.FOLDER,
+            "lost+found");
 
     final Map<Identity, List<Path>> files = new LinkedHashMap<>();
     final Map<Path, IOException> unread = new TreeMap<>();
     final Set<Path> folders = new HashSet<>();
-    private final Volumes.Mounts mounts;
+    private final Volumes volumes;
+    private final Path realRoot;
 
-    Walk(Volumes.Mounts mounts) {
-      this.mounts = mounts;
+    Walk(Volumes volumes) throws IOException {
+      realRoot = Volumes.realPath(volumes.given());
+      this.volumes = volumes;
     }
 
     @Override
     public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) {
+      if (isSkipped(folder)) {
+        return FileVisitResult.SKIP_SUBTREE;
+      }
       try {
-        mounts.requireToRead(folder);
-        mounts.vanishedBelow(folder).forEach(this::missVolume);
-        if (isSkipped(folder)) {
-          return FileVisitResult.SKIP_SUBTREE;
+        Volumes.Place place = volumes.require(folder);
+        if (folder.equals(volumes.given()) || place.folder().equals(place.top())) {
+          Volumes.vanishedBelow(place).forEach(point -> check(folder.resolve(point)));
         }
         folders.add(folder);
         return FileVisitResult.CONTINUE;
@@ -73,11 +83,11 @@ record ArchiveListing(
       }
     }
 
-    private void missVolume(Path point) {
+    private void check(Path folder) {
       try {
-        mounts.require(point);
+        volumes.require(folder);
       } catch (IOException failure) {
-        visitFileFailed(point, failure);
+        visitFileFailed(folder, failure);
       }
     }
 
@@ -90,8 +100,15 @@ record ArchiveListing(
                 : Leaving.nameOf(file).endsWith(".h5") || Manifest.isAt(file);
         if (wanted) {
           // This fails for a link that leads nowhere, as its volume may be away.
-          mounts.requireToRead(file);
-          files.computeIfAbsent(Identity.of(file), first -> new ArrayList<>()).add(file);
+          Path real = Volumes.realPath(file);
+          List<Path> paths = files.computeIfAbsent(Identity.of(real), first -> new ArrayList<>());
+          // A link may lead elsewhere by the time that the file is used.
+          if (paths.isEmpty() && real.startsWith(realRoot)) {
+            paths.add(volumes.given().resolve(realRoot.relativize(real)));
+          }
+          if (!paths.contains(file)) {
+            paths.add(file);
+          }
         }
         return FileVisitResult.CONTINUE;
       } catch (IOException failure) {
@@ -120,7 +137,12 @@ record ArchiveListing(
 
     @Override
     public FileVisitResult postVisitDirectory(Path folder, IOException failure) {
-      return failure == null ? FileVisitResult.CONTINUE : visitFileFailed(folder, failure);
+      if (failure != null) {
+        return visitFileFailed(folder, failure);
+      }
+      // Its volume may have gone meanwhile.
+      check(folder);
+      return FileVisitResult.CONTINUE;
     }
   }
 }

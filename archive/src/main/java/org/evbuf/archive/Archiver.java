@@ -99,10 +99,10 @@ public final class Archiver {
   /**
    * Makes an archiver on a client of the archiver's role, which the caller closes.
    *
-   * @throws IOException if the folder can't be made
+   * @throws IOException if the folder isn't {@linkplain Marking marked}, or can't be written to
    */
   public Archiver(EvbufClient client, ArchiveOptions options) throws IOException {
-    this(client, options, ArchiveFolder::force);
+    this(client, options, OpenFolder::force);
   }
 
   Archiver(EvbufClient client, ArchiveOptions options, ArchiveFolder.Sync sync) throws IOException {

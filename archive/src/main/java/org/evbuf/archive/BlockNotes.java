@@ -175,7 +175,7 @@ final class BlockNotes {
     Path name =
         Path.of(
             "run-" + manifest.run(), Manifest.FOLDER, "block-" + manifest.block() + seal + ".json");
-    if (folder.ships() && manifest.hasFilesIn(folder.resolve(name.getName(0)), folder.mounts())) {
+    if (folder.ships() && manifest.hasFilesIn(folder.resolve(name.getName(0)), folder.volumes())) {
       // An archiver that didn't ship has left them, and a mover will take it after them.
       name = folder.resolve(name);
       folder.add(name, contentOf(manifest));

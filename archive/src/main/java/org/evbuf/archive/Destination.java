@@ -14,9 +14,9 @@ sealed interface Destination {
   /**
    * Removes a file once it is safe here, and says whether no other mover was first.
    *
-   * @param name its path within the archive
+   * @param name its path within the folder that is being emptied
    */
-  boolean take(Path file, Path name) throws IOException;
+  boolean take(Volumes from, Path name) throws IOException;
 
   /** No other mover is the cause, even if the file is gone. */
   final class UploadFailure extends IOException {
@@ -30,7 +30,8 @@ sealed interface Destination {
   /** Another archive's folder. */
   record Folder(ArchiveFolder to) implements Destination {
     @Override
-    public boolean take(Path file, Path name) throws IOException {
+    public boolean take(Volumes from, Path name) throws IOException {
+      Path file = from.given().resolve(name);
       Path copy = copy(file, name);
       // Another mover may also be taking the copy back.
       Path leaving = Leaving.begin(file);
@@ -66,14 +67,14 @@ sealed interface Destination {
     }
 
     @Override
-    public boolean take(Path file, Path name) throws IOException {
+    public boolean take(Volumes from, Path name) throws IOException {
+      Path file = from.given().resolve(name);
       if (Files.isSymbolicLink(file)
           || (int) Files.getAttribute(file, "unix:nlink") > 1
           || !Files.isWritable(file)) {
         // The command may be about to overwrite the file's other name, and so the file itself.
         // And only a writable file can be locked.
-        Path whole = file.toAbsolutePath();
-        new ArchiveFolder(whole.resolveSibling("")).addCopy(whole, whole);
+        new ArchiveFolder(from, OpenFolder::force).addCopy(file, file);
       }
       try (FileChannel channel =
           FileChannel.open(file, StandardOpenOption.READ, StandardOpenOption.WRITE)) {

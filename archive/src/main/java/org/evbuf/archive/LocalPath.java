@@ -24,15 +24,8 @@ public final class LocalPath {
 
   /** Where evbuf keeps what this user's commands remember between starts. */
   public static Path stateFolder() {
-    return parse(isStateFolderChosen() ? chosenState() : "~/.local/state").resolve("evbuf");
-  }
-
-  static boolean isStateFolderChosen() {
-    return !chosenState().isEmpty();
-  }
-
-  private static String chosenState() {
-    return System.getenv().getOrDefault("XDG_STATE_HOME", "");
+    String chosen = System.getenv().getOrDefault("XDG_STATE_HOME", "");
+    return parse(chosen.isEmpty() ? "~/.local/state" : chosen).resolve("evbuf");
   }
 
   /** Java replaces the bytes that it can't decode, which would turn one name into another. */

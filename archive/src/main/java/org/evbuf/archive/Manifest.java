@@ -101,7 +101,7 @@ record Manifest(
    *
    * @throws IOException if one may be there, out of sight
    */
-  boolean hasFilesIn(Path runFolder, Volumes.Mounts mounts) throws IOException {
+  boolean hasFilesIn(Path runFolder, Volumes volumes) throws IOException {
     Map<Path, Set<String>> namesByFolder = new TreeMap<>();
     for (Listed file : files) {
       namesByFolder
@@ -109,7 +109,7 @@ record Manifest(
           .add(Leaving.nameOf(Path.of(file.path)));
     }
     for (Map.Entry<Path, Set<String>> folder : namesByFolder.entrySet()) {
-      mounts.require(folder.getKey());
+      volumes.require(folder.getKey());
       // A listing may miss a file that another mover renames meanwhile, so it takes two.
       for (int look = 0; look < 2 && !Files.notExists(folder.getKey()); look++) {
         try (Stream<Path> present = Files.list(folder.getKey())) {
@@ -118,6 +118,8 @@ record Manifest(
           }
         }
       }
+      // Its volume may have gone meanwhile.
+      volumes.require(folder.getKey());
     }
     return false;
   }

@@ -10,16 +10,23 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What is mounted where at one moment, from a file in the layout of proc_pid_mountinfo(5). No path
  * here ends in a slash, so the root's is empty.
  */
 record MountInfo(List<Mount> mounts) {
-  /** File systems that a reboot or a new container empties. */
-  private static final Set<String> FLEETING =
-      Set.of("overlay", "fuse.fuse-overlayfs", "tmpfs", "ramfs");
+  static final Path OWN = Path.of("/proc/self/mountinfo");
+
+  /** The local file systems that name no device. */
+  private static final Set<String> LOCAL =
+      Set.of("zfs", "overlay", "fuse.fuse-overlayfs", "tmpfs", "ramfs");
+
+  private static final Pattern ESCAPED = Pattern.compile("\\\\([0-7]{3})");
 
   /** Stands for the root where that isn't listed, as in a chroot. */
   private static final Mount UNLISTED_ROOT = new Mount("", "", "", "", "", "", "");
@@ -40,25 +47,43 @@ record MountInfo(List<Mount> mounts) {
     private static Mount parse(String line) {
       List<String> fields = List.of(line.split(" ", -1));
       List<String> last = fields.subList(fields.indexOf("-") + 1, fields.size());
-      String subvolume = MountTable.option(last.get(2), "subvol").orElse("");
-      String folder = MountTable.path(fields.get(3));
+      String subvolume =
+          Stream.of(last.get(2).split(",", -1))
+              .filter(option -> option.startsWith("subvol="))
+              .map(option -> pathIn(option.substring("subvol=".length())))
+              .findFirst()
+              .orElse("");
+      String folder = pathIn(fields.get(3));
       return new Mount(
           fields.get(0),
           fields.get(1),
           String.join(" ", fields.get(2), last.get(1), subvolume),
           holds(subvolume, folder) ? folder.substring(subvolume.length()) : folder,
-          MountTable.path(fields.get(4)),
+          pathIn(fields.get(4)),
           last.get(0),
           last.get(1));
     }
 
-    /** What an absent volume leaves is never that. A file server may export it as a whole. */
-    boolean showsAWholeLocalFileSystem() {
-      return folder.isEmpty() && (source.startsWith("/dev/") || type.equals("zfs") || isFleeting());
+    private static String pathIn(String field) {
+      return ESCAPED
+          .matcher(field)
+          .replaceAll(
+              code ->
+                  Matcher.quoteReplacement(Character.toString(Integer.parseInt(code.group(1), 8))))
+          .replaceFirst("/+$", "");
     }
 
-    boolean isFleeting() {
-      return FLEETING.contains(type);
+    Path path() {
+      return Path.of(point, "/");
+    }
+
+    /** What an absent volume leaves is never that. A file server may export it as a whole. */
+    boolean showsAWholeLocalFileSystem() {
+      return folder.isEmpty() && isLocal();
+    }
+
+    boolean isLocal() {
+      return source.startsWith("/dev/") || LOCAL.contains(type);
     }
 
     /** For a person. */
@@ -77,20 +102,13 @@ record MountInfo(List<Mount> mounts) {
     }
   }
 
-  /** A path that leads to a folder through a mount, unless another mount covers the way. */
-  record Way(Mount mount, String path) {
-    boolean passes(String point) {
-      return point.length() > mount.point.length() && holds(point, path);
-    }
-  }
-
   /** An absent file lists nothing. */
   static MountInfo read(Path file) throws IOException {
     String text = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
     return new MountInfo(text.lines().map(Mount::parse).toList());
   }
 
-  static boolean holds(String folder, String path) {
+  private static boolean holds(String folder, String path) {
     return (path + "/").startsWith(folder + "/");
   }
 
@@ -115,40 +133,48 @@ record MountInfo(List<Mount> mounts) {
     return passed;
   }
 
-  /** The mount that holds a real path. */
-  Mount at(String path) {
-    List<Mount> passed = along(path);
+  /** The mount that holds a real path. A file can be renamed only within one. */
+  Mount at(Path real) {
+    List<Mount> passed = along(real.toString());
     return passed.get(passed.size() - 1);
   }
 
-  /** The mounts that bring the volumes on the way to a real path, from the root's down. */
-  List<Mount> volumesAbove(String path) {
-    List<Mount> volumes = new ArrayList<>();
-    for (Mount mount : along(path)) {
-      if (volumes.isEmpty() || !mount.repeats(volumes.get(volumes.size() - 1))) {
-        volumes.removeIf(covered -> covered.point.equals(mount.point));
-        volumes.add(mount);
-      }
+  /** The mount that brings a real path's volume. */
+  Mount volumeOf(Path real) {
+    Mount volume = UNLISTED_ROOT;
+    for (Mount mount : along(real.toString())) {
+      volume = mount.repeats(volume) ? volume : mount;
     }
-    return volumes;
+    return volume;
   }
 
-  /** The last of {@link #volumesAbove}. */
-  Mount volumeOf(String path) {
-    List<Mount> volumes = volumesAbove(path);
-    return volumes.get(volumes.size() - 1);
+  boolean hasVolumeAt(Path real) {
+    return volumeOf(real).path().equals(real);
   }
 
-  /** A real path itself, and each other under which a mount shows the same folder. */
-  List<Way> waysTo(String path) {
-    Mount holder = at(path);
-    String inside = holder.inside(path);
-    List<Way> ways = new ArrayList<>(List.of(new Way(holder, path)));
-    for (Mount other : mounts) {
-      if (other.fileSystem.equals(holder.fileSystem) && holds(other.folder, inside)) {
-        ways.add(new Way(other, other.point + inside.substring(other.folder.length())));
-      }
-    }
-    return ways;
+  /** Of the mounts on the way to a real path, from the last to the one on the root. */
+  List<Path> pointsAbove(Path real) {
+    List<Path> points = new ArrayList<>();
+    along(real.toString()).stream()
+        .filter(mount -> !mount.point.isEmpty())
+        .forEach(mount -> points.add(0, mount.path()));
+    return points;
+  }
+
+  /**
+   * Where a real path lies in its file system, through whichever mount it is seen. It is empty for
+   * a file server's, of which each client may mount another part.
+   */
+  String placeOf(Path real) {
+    Mount holder = at(real);
+    return holder.isLocal() ? holder.inside(real.toString()) + "/" : "";
+  }
+
+  /** The paths that lead to such a place, in any local file system. */
+  List<Path> pathsTo(String place) {
+    return mounts.stream()
+        .filter(mount -> !place.isEmpty() && mount.isLocal() && holds(mount.folder, place))
+        .map(mount -> Path.of(mount.point + place.substring(mount.folder.length())))
+        .toList();
   }
 }

@@ -44,8 +44,8 @@ public final class Mover {
   private final Thread thread = new Thread(this::run, "evbuf-archive-mover");
   private Totals totals = new Totals(0, 0, 0);
 
-  Mover(Path from, Destination destination, Volumes volumes, Duration patience) {
-    this.from = from;
+  Mover(Volumes volumes, Destination destination, Duration patience) {
+    from = volumes.given();
     this.destination = destination;
     this.volumes = volumes;
     watch = new HangWatch(patience);
@@ -53,22 +53,22 @@ public final class Mover {
 
   /** Removes each file once the shipper has succeeded with it. */
   public static Mover shipping(Path from, Shipper shipper) throws IOException {
-    requireFolder(from);
     Duration patience = HangWatch.PATIENCE.plus(shipper.timeout());
-    return new Mover(from, new Destination.Remote(shipper), Volumes.local(), patience);
+    return new Mover(requireFolder(from), new Destination.Remote(shipper), patience);
   }
 
-  private static void requireFolder(Path from) throws IOException {
-    ArchiveFolder.checkName(from);
-    Volumes.local().require(from);
+  private static Volumes requireFolder(Path from) throws IOException {
+    Volumes volumes = new Volumes(ArchiveFolder.checkName(from));
+    volumes.require(from);
     if (!Files.isDirectory(from.toRealPath())) {
       throw new IOException(from + " is not a folder");
     }
+    return volumes;
   }
 
-  /** Makes the second folder if need be. Neither may lie inside the other. */
+  /** Both folders must be {@linkplain Marking marked}, and neither may lie inside the other. */
   public static Mover between(Path from, Path to) throws IOException {
-    requireFolder(from);
+    Volumes volumes = requireFolder(from);
     Path source = from.toRealPath();
     Path target = Volumes.realPath(to);
     if (source.startsWith(target) || target.startsWith(source)) {
@@ -76,7 +76,7 @@ public final class Mover {
           "can't move files from %s to %s, as one folder holds the other".formatted(from, to));
     }
     Destination folder = new Destination.Folder(new ArchiveFolder(to));
-    return new Mover(from, folder, Volumes.local(), HangWatch.PATIENCE);
+    return new Mover(volumes, folder, HangWatch.PATIENCE);
   }
 
   /** Moves files as they come, on a thread of its own. Call it once. */
@@ -116,7 +116,7 @@ public final class Mover {
    * seconds.
    */
   public void requireNoManifestsOwed() throws IOException, InterruptedException {
-    List<String> blocks = OwedManifests.of(from, volumes.mounts());
+    List<String> blocks = OwedManifests.of(volumes);
     if (!blocks.isEmpty()) {
       throw new IOException(
           "%s has yet to get the manifest of %s%s. Keep the archive's folder, and run an archiver in it until that is final. If the run's cluster is gone, remove the block's folder in .blocks instead"
@@ -150,10 +150,9 @@ public final class Mover {
 
     void run() throws IOException {
       watch.begin("Listing " + from, 0);
-      ArchiveListing listing = ArchiveListing.of(from, volumes.mounts());
+      ArchiveListing listing = ArchiveListing.of(volumes);
       leaveUnread(listing);
       List<List<Path>> files = new ArrayList<>(listing.files());
-      noteVolumes(files);
       // Manifests go last, so that one that has arrived vouches for its files.
       files.sort(Comparator.comparing(paths -> Manifest.isAt(paths.get(0))));
       for (List<Path> paths : files) {
@@ -177,18 +176,6 @@ public final class Mover {
       }
     }
 
-    /** So that one which goes away doesn't pass for emptied. */
-    private void noteVolumes(List<List<Path>> files) {
-      for (Path folder :
-          files.stream().map(paths -> paths.get(0).resolveSibling("")).distinct().toList()) {
-        try {
-          volumes.require(folder);
-        } catch (IOException failure) {
-          leave(folder, failure);
-        }
-      }
-    }
-
     private void miss(Path file) {
       missed.add(file);
     }
@@ -199,7 +186,7 @@ public final class Mover {
      */
     private void lookAgain() throws IOException {
       watch.begin("Listing " + from, 0);
-      ArchiveListing listing = ArchiveListing.of(from, volumes.mounts());
+      ArchiveListing listing = ArchiveListing.of(volumes);
       leaveUnread(listing);
       Set<String> names = new HashSet<>();
       for (Path file : missed) {
@@ -238,7 +225,7 @@ public final class Mover {
   }
 
   /** Moves the file to which all these paths lead. Returns false if another mover was first. */
-  private boolean move(List<Path> paths) throws IOException {
+  boolean move(List<Path> paths) throws IOException {
     Path any = paths.get(0);
     long bytes = Files.size(any);
     watch.begin("Moving " + any, bytes);
@@ -247,7 +234,7 @@ public final class Mover {
       Manifest manifest = Manifest.read(any);
       file = ownPath(paths, manifest.run(), Manifest.FOLDER);
       Path runFolder = file.toAbsolutePath().resolveSibling("..").normalize();
-      if (manifest.hasFilesIn(runFolder, volumes.mounts())) {
+      if (manifest.hasFilesIn(runFolder, volumes)) {
         return true;
       }
     } else {
@@ -260,7 +247,7 @@ public final class Mover {
           "another mover, or a command that one has left running, is shipping it");
     }
     file = Leaving.undo(file);
-    boolean taken = destination.take(file, from.relativize(file));
+    boolean taken = destination.take(volumes, from.relativize(file));
     if (taken) {
       LOG.info("Moved {}", file);
       synchronized (this) {
@@ -270,8 +257,23 @@ public final class Mover {
     return taken;
   }
 
-  /** Of the paths that links give a file, the one that is most like its path in a manifest. */
-  private static Path ownPath(List<Path> paths, long run, String folder) {
+  /**
+   * Of the paths that links give a file, the one that is most like its path in a manifest. A
+   * listing may lack that, if the file came after the walk had passed there.
+   */
+  private Path ownPath(List<Path> listed, long run, String folder) throws IOException {
+    List<Path> paths = new ArrayList<>(listed);
+    Path any = listed.get(0);
+    for (Path path : listed) {
+      for (Path at = path.getParent(); at != null && at.startsWith(from); at = at.getParent()) {
+        for (String below : List.of("run-" + run + "/" + folder, folder)) {
+          Path own = at.resolve(below).resolve(path.getFileName());
+          if (Files.exists(own) && own.toRealPath().equals(any.toRealPath())) {
+            paths.add(own);
+          }
+        }
+      }
+    }
     Comparator<Path> order =
         Comparator.<Path, Boolean>comparing(Files::isSymbolicLink)
             .thenComparing(path -> !path.resolveSibling("").endsWith("run-" + run + "/" + folder))

@@ -20,13 +20,12 @@ final class OwedManifests {
   /**
    * It goes by where the folders lead, and not by their names.
    *
-   * @param folder one that holds archives, is one, or lies in one
+   * @param volumes those of a folder that holds archives, is one, or lies in one
    */
-  static List<String> of(Path folder, Volumes.Mounts mounts)
-      throws IOException, InterruptedException {
+  static List<String> of(Volumes volumes) throws IOException, InterruptedException {
     Set<Path> covered = new HashSet<>();
     Set<Path> archives = new TreeSet<>();
-    for (Path each : ArchiveListing.of(folder, mounts).folders()) {
+    for (Path each : ArchiveListing.of(volumes).folders()) {
       covered.add(each.toRealPath());
       for (Path path : List.of(each.toAbsolutePath(), each.toRealPath())) {
         for (Path above = path; above != null; above = above.getParent()) {

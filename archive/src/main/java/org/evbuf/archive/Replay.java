@@ -102,7 +102,7 @@ public final class Replay {
   /** The same, but with an identity it passes over the files of every run that has another. */
   public static Totals into(EvbufClient client, long run, List<Path> paths, Optional<Long> identity)
       throws IOException, InterruptedException {
-    ReplaySource source = new ReplaySource(paths, Volumes.local(), identity);
+    ReplaySource source = new ReplaySource(paths, identity);
     Replay replay = new Replay(client, run, source);
     try (source) {
       replay.begin(source.files);

@@ -47,11 +47,7 @@ final class ReplaySource implements AutoCloseable {
   private final LongIterator unsliced;
 
   ReplaySource(List<Path> paths) throws IOException {
-    this(paths, Volumes.local());
-  }
-
-  ReplaySource(List<Path> paths, Volumes volumes) throws IOException {
-    this(paths, volumes, Optional.empty());
+    this(paths, Optional.empty());
   }
 
   /**
@@ -59,8 +55,8 @@ final class ReplaySource implements AutoCloseable {
    *
    * @param identity that of the only run whose files count, if any
    */
-  ReplaySource(List<Path> paths, Volumes volumes, Optional<Long> identity) throws IOException {
-    for (Path path : filesIn(paths, volumes)) {
+  ReplaySource(List<Path> paths, Optional<Long> identity) throws IOException {
+    for (Path path : filesIn(paths)) {
       try (ArchiveFile file = ArchiveFile.open(path)) {
         if (identity.orElse(file.runIdentity) != file.runIdentity) {
           continue;
@@ -81,16 +77,16 @@ final class ReplaySource implements AutoCloseable {
     unsliced = events.getLongIterator();
   }
 
-  private static SortedSet<Path> filesIn(List<Path> paths, Volumes volumes) throws IOException {
+  private static SortedSet<Path> filesIn(List<Path> paths) throws IOException {
     SortedSet<Path> files = new TreeSet<>();
     for (Path path : paths) {
-      files.addAll(Files.isRegularFile(path) ? List.of(path) : filesIn(path, volumes.mounts()));
+      files.addAll(Files.isRegularFile(path) ? List.of(path) : filesIn(path));
     }
     return files;
   }
 
-  private static List<Path> filesIn(Path folder, Volumes.Mounts mounts) throws IOException {
-    ArchiveListing listing = ArchiveListing.of(folder, mounts);
+  private static List<Path> filesIn(Path folder) throws IOException {
+    ArchiveListing listing = ArchiveListing.of(new Volumes(folder));
     if (!listing.unread().isEmpty()) {
       throw listing.unread().values().iterator().next();
     }

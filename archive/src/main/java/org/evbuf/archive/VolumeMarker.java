@@ -1,44 +1,115 @@
 package org.evbuf.archive;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.Stream;
-import org.evbuf.archive.MountInfo.Mount;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 
 /**
- * A file that tells a volume from the folder beneath it, where a bind mount or a file server could
- * bring either. Only an operator makes one, since no program can tell which of the two it sees.
+ * A file that tells an archive's folder from whatever shows at its path while its volume is away.
+ * Only an operator {@linkplain Marking makes} one. It counts only where it was made, since a copy
+ * may have landed beneath a mount point.
+ *
+ * @param path the folder's real one, as whoever marked it saw it
+ * @param place the folder's path in its file system, or empty if that isn't a local one
+ * @param inode that of the marker's own folder, which {@code chown} keeps
+ * @param changed the change time of that, for file systems that number their files at each mount
  */
-final class VolumeMarker {
-  static final String NAME = ".evbuf-volume";
+record VolumeMarker(String id, long madeMs, String path, String place, long inode, String changed) {
+  static final String FOLDER = ".evbuf-archive";
 
-  private VolumeMarker() {}
+  /** Without an extension, since programs find manifests by theirs. */
+  static final Path FILE = Path.of(FOLDER, "marker");
 
-  static Path makeIn(Path folder) throws IOException {
-    Path marker = folder.resolve(NAME);
-    if (!Files.exists(marker)) {
-      Files.createFile(marker, Access.within(folder).ofFile());
-      ArchiveFolder.force(folder);
+  static boolean isIn(Path folder) {
+    return Files.exists(folder.resolve(FILE), NOFOLLOW_LINKS);
+  }
+
+  /** Nothing if there is none, or only a damaged one. */
+  static Optional<VolumeMarker> in(Path folder) throws IOException {
+    try {
+      return parse(Files.readAllBytes(folder.resolve(FILE)));
+    } catch (NoSuchFileException absent) {
+      return Optional.empty();
     }
+  }
+
+  private static Optional<VolumeMarker> parse(byte[] json) throws IOException {
+    try {
+      return Optional.ofNullable(
+          Manifest.JSON
+              .readerFor(VolumeMarker.class)
+              .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+              .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+              .readValue(json));
+    } catch (JacksonException damaged) {
+      return Optional.empty();
+    }
+  }
+
+  /** Replaces any other. All may read it, as root often marks a folder for another user. */
+  static VolumeMarker makeIn(Path real, MountInfo mounted) throws IOException {
+    removeFrom(real);
+    Path own = Files.createDirectories(real.resolve(FOLDER));
+    Path file = Files.createFile(real.resolve(FILE));
+    try {
+      Files.setAttribute(own, "unix:mode", 0755);
+      Files.setAttribute(file, "unix:mode", 0644);
+    } catch (IOException noModes) {
+      // A file system without modes has the same for all files.
+    }
+    Map<String, Object> stamp = stampOf(real);
+    VolumeMarker marker =
+        new VolumeMarker(
+            UUID.randomUUID().toString(),
+            System.currentTimeMillis(),
+            real.toString(),
+            mounted.placeOf(real),
+            (long) stamp.getOrDefault("ino", 0L),
+            String.valueOf(stamp.get("ctime")));
+    Files.write(file, Manifest.JSON.writeValueAsBytes(marker), WRITE, SYNC);
+    OpenFolder.force(own);
+    OpenFolder.force(real);
     return marker;
   }
 
-  /** Fails if the mount that holds a real path needs a marker, and has none on the way there. */
-  static void require(Mount holder, Path real) throws IOException {
-    if (holder.point().isEmpty() || holder.showsAWholeLocalFileSystem()) {
-      return;
+  static void removeFrom(Path folder) throws IOException {
+    if (Files.deleteIfExists(folder.resolve(FILE))) {
+      OpenFolder.force(folder.resolve(FOLDER));
     }
-    Path point = Path.of(holder.point());
-    List<Path> upwards =
-        Stream.iterate(real, at -> at != null && at.startsWith(point), Path::getParent).toList();
-    if (upwards.stream().noneMatch(folder -> Files.exists(folder.resolve(NAME)))) {
-      Path highest =
-          upwards.stream().filter(Files::isWritable).reduce((low, high) -> high).orElse(point);
-      throw new IOException(
-          "the volume at %s is not mounted, or has no marker yet: %s is there, and may be what lies beneath it. Only if that is the right place, run once: evbuf mark-volume '%s'"
-              .formatted(point, holder.shown(), highest));
+  }
+
+  private static Map<String, Object> stampOf(Path folder) throws IOException {
+    return Files.readAttributes(folder.resolve(FOLDER), "unix:ino,ctime");
+  }
+
+  /** Whether it was made in this folder, and was neither copied nor moved there. */
+  boolean belongsIn(Path real, MountInfo mounted) throws IOException {
+    Map<String, Object> stamp = stampOf(real);
+    String now = mounted.placeOf(real);
+    return (stamp.containsValue(inode) || changed.equals(String.valueOf(stamp.get("ctime"))))
+        && (place.isEmpty() || now.isEmpty() || place.equals(now));
+  }
+
+  /** Fails unless that is the folder in which this was found. */
+  void requireIn(OpenFolder folder) throws IOException {
+    try {
+      if (parse(folder.read(FILE)).equals(Optional.of(this))) {
+        return;
+      }
+    } catch (NoSuchFileException absent) {
+      // Reported as for another marker.
     }
+    throw new IOException(
+        "the volume of %s was not mounted all the while".formatted(folder.path()));
   }
 }

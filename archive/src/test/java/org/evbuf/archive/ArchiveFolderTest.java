@@ -19,6 +19,7 @@ import org.evbuf.client.Fragment;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Incomplete;
 import org.evbuf.protocol.Limits;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +36,11 @@ class ArchiveFolderTest {
     Batch batch = new Batch(Batch.Key.allOf(events.get(0).grant()).get(0), 0);
     events.forEach(batch::add);
     return new ArchiveFolder(out).store(batch);
+  }
+
+  @BeforeEach
+  void markTheFolder() throws IOException {
+    Events.marked(out);
   }
 
   @Test
@@ -151,12 +157,13 @@ class ArchiveFolderTest {
   }
 
   @Test
-  void foldersThatWereMovedAwayAreMadeAgain() throws IOException {
-    ArchiveFolder folder = new ArchiveFolder(out.resolve("kept"));
-    Files.move(out.resolve("kept"), out.resolve("shipped"));
+  void aRunsFolderThatWasMovedAwayIsMadeAgain() throws IOException {
+    ArchiveFolder folder = new ArchiveFolder(out);
+    store(List.of(emptyEvent()));
+    Files.move(out.resolve("run-7"), out.resolve("shipped"));
     Batch batch = new Batch(Batch.Key.allOf(emptyEvent().grant()).get(0), 0);
     batch.add(emptyEvent());
-    assertThat(folder.store(batch)).startsWith(out.resolve("kept")).isNotEmptyFile();
+    assertThat(folder.store(batch)).startsWith(out.resolve("run-7")).isNotEmptyFile();
   }
 
   @ParameterizedTest
@@ -172,16 +179,17 @@ class ArchiveFolderTest {
   }
 
   @Test
-  void aNewFolderThatCouldNotBeSyncedIsNotTakenForDurableNextTime() {
+  void aNewFolderThatCouldNotBeSyncedIsNotTakenForDurableNextTime() throws IOException {
+    ArchiveFolder folder = new ArchiveFolder(out, failingAt(out));
     for (int tries = 0; tries < 2; tries++) {
-      assertThatThrownBy(() -> new ArchiveFolder(out.resolve("new/kept"), failingAt(out)))
+      assertThatThrownBy(() -> folder.store(Events.batch("muons")))
           .hasMessageContaining("Input/output error");
     }
   }
 
   private static ArchiveFolder.Sync failingAt(Path sick) {
     return folder -> {
-      if (folder.equals(sick)) {
+      if (folder.path().equals(sick)) {
         throw new IOException("Input/output error");
       }
     };
@@ -211,7 +219,7 @@ class ArchiveFolderTest {
   void thePrintedReaderFollowsLinksOnceAndMissesAnAbsentFolder(@TempDir Path disk)
       throws Exception {
     H5py.require();
-    Path there = Files.createDirectory(disk.resolve("there"));
+    Path there = Events.marked(disk.resolve("there"));
     Files.createSymbolicLink(out.resolve("run-7"), there);
     Files.createSymbolicLink(out.resolve("latest"), Path.of("run-7/muons"));
     Events.store(out, "muons", LongStream.of(1), 1);

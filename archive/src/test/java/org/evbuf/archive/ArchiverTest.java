@@ -104,6 +104,11 @@ class ArchiverTest {
   }
 
   @BeforeEach
+  void markTheFolder() throws IOException {
+    Events.marked(out);
+  }
+
+  @BeforeEach
   void openRun() {
     run = ++lastRun;
     client.admin().openRun(run, RunSettings.of(SUBDETECTORS)).join();
@@ -513,7 +518,7 @@ class ArchiverTest {
     CompletableFuture<Void> thaw = new CompletableFuture<>();
     ArchiveFolder.Sync sync =
         folder -> {
-          if (folder.endsWith("jets")) {
+          if (folder.path().endsWith("jets")) {
             thaw.join();
           }
         };
@@ -578,7 +583,7 @@ class ArchiverTest {
             client,
             options.withFileMs(50).withLeaseMs(60_000),
             folder -> {
-              if (folder.endsWith("jets")) {
+              if (folder.path().endsWith("jets")) {
                 thaw.join();
               }
             });
@@ -812,6 +817,7 @@ class ArchiverTest {
     start(ArchiveOptions.of(out).withFileMs(500));
     expectAllArchived(602);
     List<Path> files = filesOf(out);
+    Events.marked(packed);
     for (Path file : files) {
       Path copy = packed.resolve(file.getFileName());
       String filter = compressed ? "GZIP=1" : "NONE";

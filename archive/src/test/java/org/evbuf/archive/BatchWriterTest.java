@@ -54,6 +54,11 @@ class BatchWriterTest {
   }
 
   @BeforeEach
+  void markTheFolder() throws IOException {
+    Events.marked(out);
+  }
+
+  @BeforeEach
   void openRun() {
     identity = client.admin().openRun(++run, RunSettings.of(1)).join().provenance().identity();
   }
@@ -85,7 +90,7 @@ class BatchWriterTest {
   void anUncheckedFailureGivesTheEventsBackAndShowsBesideAHealthyStream() throws IOException {
     ArchiveFolder.Sync sync =
         folder -> {
-          if (folder.endsWith("jets")) {
+          if (folder.path().endsWith("jets")) {
             throw new IllegalStateException("unforeseen");
           }
         };
@@ -124,7 +129,7 @@ class BatchWriterTest {
     AtomicBoolean refused = new AtomicBoolean();
     ArchiveFolder.Sync sync =
         folder -> {
-          if (folder.endsWith("jets")) {
+          if (folder.path().endsWith("jets")) {
             full.set(true);
             thaw.join();
           } else if (full.get()) {
@@ -152,7 +157,7 @@ class BatchWriterTest {
     AtomicBoolean answered = new AtomicBoolean();
     ArchiveFolder.Sync sync =
         folder -> {
-          if (folder.endsWith("jets")) {
+          if (folder.path().endsWith("jets")) {
             slow.set(true);
             thaw.join();
           } else if (slow.get()) {
@@ -209,7 +214,7 @@ class BatchWriterTest {
 
   private static ArchiveFolder.Sync hangingForJets(CompletableFuture<Void> thaw) {
     return folder -> {
-      if (folder.endsWith("jets")) {
+      if (folder.path().endsWith("jets")) {
         thaw.join();
       }
     };

@@ -10,6 +10,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +21,11 @@ class DraftTest {
   private static final int BYTES = (9 << 20) + 17;
 
   @TempDir Path out;
+
+  @BeforeEach
+  void markTheFolder() throws IOException {
+    Events.marked(out);
+  }
 
   @ParameterizedTest
   @ValueSource(ints = {0, 2, 5 << 20, BYTES - 1})

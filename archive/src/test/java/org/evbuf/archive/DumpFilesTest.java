@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.evbuf.protocol.StoredEvent.Condition;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -17,6 +18,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class DumpFilesTest {
   @TempDir Path out;
+
+  @BeforeEach
+  void markTheFolder() throws IOException {
+    Events.marked(out);
+  }
 
   @Test
   void h5pyGetsOnlyIntactFragmentsAndCanSeeTheOthers() throws Exception {

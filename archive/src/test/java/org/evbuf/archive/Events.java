@@ -129,6 +129,14 @@ final class Events {
                     IntStream.range(0, present)
                         .mapToObj(subdetector -> new Fragment(number, subdetector, new byte[1]))
                         .toList())));
-    return new ArchiveFolder(out).store(batch);
+    return new ArchiveFolder(marked(out)).store(batch);
+  }
+
+  /** Makes it an archive's folder, unless it has a marker. */
+  static Path marked(Path folder) throws IOException {
+    if (!VolumeMarker.isIn(folder)) {
+      new Marking(folder).forATrial();
+    }
+    return folder;
   }
 }

@@ -25,7 +25,7 @@ class GiantEventTest {
   void anEventLargerThanTheHeapIsArchived(@TempDir Path folder) throws Exception {
     H5py.require();
     int subdetectors = ArchiverProcess.HEAP_MIB + 16;
-    Path out = folder.resolve("out");
+    Path out = Events.marked(folder.resolve("out"));
     try (LocalCluster cluster =
             LocalCluster.start(folder, new ClusterMap.Shape(1, 1, 2), 256 << 20, false);
         EvbufClient client = EvbufClient.connect(ClientOptions.of(cluster.addresses()))) {

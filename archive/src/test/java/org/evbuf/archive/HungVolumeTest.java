@@ -32,7 +32,7 @@ class HungVolumeTest {
 
   private ArchiveFolder.Sync hangingAt(String place) {
     return folder -> {
-      if (folder.endsWith(place)) {
+      if (folder.path().endsWith(place)) {
         hung.complete(null);
         thaw.join();
       }
@@ -47,8 +47,9 @@ class HungVolumeTest {
     Path spool = top.resolve("spool");
     Events.store(spool, "jets", LongStream.of(1), 1);
     Destination tape =
-        new Destination.Folder(new ArchiveFolder(top.resolve("tape"), hangingAt("jets")));
-    Mover mover = new Mover(spool, tape, Volumes.local(), HangWatch.PATIENCE);
+        new Destination.Folder(
+            new ArchiveFolder(Events.marked(top.resolve("tape")), hangingAt("jets")));
+    Mover mover = new Mover(new Volumes(spool), tape, HangWatch.PATIENCE);
     mover.start();
     try {
       hung.get();
@@ -65,7 +66,7 @@ class HungVolumeTest {
       value = "journal/bugs/hung-volume-stops-other-manifests.md",
       withExceptions = ConditionTimeoutException.class)
   void anotherRunGetsItsManifest(@TempDir Path data) throws Exception {
-    Path out = top.resolve("out");
+    Path out = Events.marked(top.resolve("out"));
     try (LocalCluster cluster = LocalCluster.start(data, 1);
         EvbufClient client = EvbufClient.connect(ClientOptions.of(cluster.addresses()))) {
       Archiver archiver =

@@ -18,6 +18,7 @@ import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.Description;
 import org.evbuf.protocol.EventSpans;
 import org.evbuf.protocol.Provenance;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,12 @@ class ManifestTest {
     BlockNotes notes = new BlockNotes(folder);
     return folder.resolve(
         notes.turnIntoManifests(notes.pending().get(0), ledger(true, false), HERE).get(0));
+  }
+
+  @BeforeEach
+  void markFolders() throws IOException {
+    Events.marked(out);
+    Events.marked(tape);
   }
 
   @Test
@@ -144,13 +151,13 @@ class ManifestTest {
   void aRunsOrStreamsFolderOwesItsRunsManifests(String part) throws Exception {
     storeWithNote(new ArchiveFolder(out));
     assertThat(owedIn(out.resolve(part))).containsExactly("block 0 of run 7");
-    assertThat(owedIn(Files.createDirectories(out.resolve(part.replace('7', '8'))))).isEmpty();
+    assertThat(owedIn(Events.marked(out.resolve(part.replace('7', '8'))))).isEmpty();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {".", "kept/latest", "elsewhere"})
   void soDoALinkToItAndAFolderAboveItsArchive(String part) throws Exception {
-    storeWithNote(new ArchiveFolder(out.resolve("kept")));
+    storeWithNote(new ArchiveFolder(Events.marked(out.resolve("kept"))));
     Files.createSymbolicLink(out.resolve("kept/latest"), Path.of("run-7"));
     Files.createSymbolicLink(out.resolve("elsewhere"), Path.of("kept/run-7/muons"));
     assertThat(owedIn(out.resolve(part))).containsExactly("block 0 of run 7");
@@ -163,7 +170,7 @@ class ManifestTest {
   }
 
   private static List<String> owedIn(Path folder) throws IOException, InterruptedException {
-    return OwedManifests.of(folder, Volumes.local().mounts());
+    return OwedManifests.of(new Volumes(folder));
   }
 
   @Test
@@ -172,7 +179,7 @@ class ManifestTest {
         new ArchiveFolder(
             out,
             synced -> {
-              if (synced.endsWith("7-0")) {
+              if (synced.path().endsWith("7-0")) {
                 throw new IOException("Input/output error");
               }
             });
@@ -202,7 +209,7 @@ class ManifestTest {
 
   @Test
   void itStaysWhileAStreamsFolderIsAway(@TempDir Path volume) throws IOException {
-    Path there = Files.createDirectory(volume.resolve("there"));
+    Path there = Events.marked(volume.resolve("there"));
     Files.createSymbolicLink(Files.createDirectory(out.resolve("run-7")).resolve("muons"), there);
     ArchiveFolder folder = new ArchiveFolder(out);
     storeWithNote(folder);

@@ -28,7 +28,8 @@ class MoverHeapTest {
           Events.event(
               Events.grant(event, 1, 1, decision), List.of(new Fragment(event, 0, new byte[1]))));
     }
-    new ArchiveFolder(kept).store(batch);
+    new ArchiveFolder(Events.marked(kept)).store(batch);
+    Events.marked(tape);
 
     Process mover =
         new ProcessBuilder(

@@ -20,6 +20,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.StoredEvent.Condition;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
@@ -45,6 +46,12 @@ class MovingFilesTest {
     }
   }
 
+  @BeforeEach
+  void markFolders() throws IOException {
+    Events.marked(kept);
+    Events.marked(tape);
+  }
+
   @Test
   void aCommandThatFailsAfterRemovingItsFileIsAFailure() throws IOException {
     Path file = Events.store(kept, "muons", LongStream.of(1), 1);
@@ -65,6 +72,7 @@ class MovingFilesTest {
     String command = "%s; cp -a %s %s; false {name}".formatted(step, spool, snapshot);
     Mover.shipping(spool, new Shipper(command, Duration.ofMinutes(1))).moveAll();
 
+    new Marking(snapshot).forATrial();
     Shipper upload = new Shipper("install -D {file} " + tape + "/{name}", Duration.ofMinutes(1));
     assertThat(Mover.shipping(snapshot, upload).moveAll().files()).isOne();
     assertThat(tape.resolve(spool.relativize(file))).hasBinaryContent(bytes);
@@ -80,7 +88,7 @@ class MovingFilesTest {
             .formatted(tape);
     Destination storage =
         new Destination.Remote(new Shipper(command, Duration.ofMinutes(1)), 1L << 60);
-    Mover mover = new Mover(kept, storage, Volumes.local(), HangWatch.PATIENCE);
+    Mover mover = new Mover(new Volumes(kept), storage, HangWatch.PATIENCE);
     assertThat(mover.moveAll().failures()).isOne();
     assertThat(file).hasBinaryContent(bytes);
 
@@ -98,7 +106,7 @@ class MovingFilesTest {
     String command = "mv {file} %1$s/staged; test -e %1$s/up; : {name}".formatted(tape);
     Destination storage =
         new Destination.Remote(new Shipper(command, Duration.ofMinutes(1)), 1L << 60);
-    Mover mover = new Mover(kept, storage, Volumes.local(), HangWatch.PATIENCE);
+    Mover mover = new Mover(new Volumes(kept), storage, HangWatch.PATIENCE);
     String usual = System.setProperty("java.io.tmpdir", tape.resolve("absent").toString());
     try {
       assertThat(mover.moveAll().failures()).isOne();
@@ -298,6 +306,20 @@ class MovingFilesTest {
     assertThat(tape.resolve(name)).exists();
   }
 
+  /** The walk had passed the run's own folder before the file came, and then finds it by a link. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatOnlyALinkLedTo(boolean elsewhere, @TempDir Path volume) throws Exception {
+    if (elsewhere) {
+      Files.createSymbolicLink(kept.resolve("run-7"), Events.marked(volume));
+    }
+    Path file = Events.store(kept, "muons", LongStream.of(1), 1);
+    Path link = Files.createSymbolicLink(kept.resolve("latest"), Path.of("run-7"));
+    Path listed = link.resolve("muons").resolve(file.getFileName());
+    assertThat(Mover.between(kept, tape).move(List.of(listed))).isTrue();
+    assertThat(tape.resolve(kept.relativize(file))).exists();
+  }
+
   @Test
   void anUncheckedFailureHoldsUpNoOtherFile() throws Exception {
     Events.store(kept, "muons", LongStream.of(1), 1);
@@ -313,7 +335,7 @@ class MovingFilesTest {
     Events.store(kept, "muons", LongStream.of(1), 1);
     CompletableFuture<Void> thaw = new CompletableFuture<>();
     Destination frozen = new Destination.Folder(new ArchiveFolder(tape, folder -> thaw.join()));
-    Mover mover = new Mover(kept, frozen, Volumes.local(), Duration.ofMillis(200));
+    Mover mover = new Mover(new Volumes(kept), frozen, Duration.ofMillis(200));
     mover.start();
     FutureTask<Mover.Totals> stop = new FutureTask<>(mover::finish);
     new Thread(stop).start();
@@ -350,9 +372,8 @@ class MovingFilesTest {
 
   private Mover moverThatSyncsBy(ArchiveFolder.Sync sync) throws IOException {
     return new Mover(
-        kept,
+        new Volumes(kept),
         new Destination.Folder(new ArchiveFolder(tape, sync)),
-        Volumes.local(),
         HangWatch.PATIENCE);
   }
 

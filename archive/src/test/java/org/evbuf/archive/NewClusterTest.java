@@ -34,7 +34,7 @@ class NewClusterTest {
       Archiver archiver =
           new Archiver(
               tellingOfLookUps(client, taken),
-              ArchiveOptions.of(folder.resolve("out")).withFileMs(300_000));
+              ArchiveOptions.of(Events.marked(folder.resolve("out"))).withFileMs(300_000));
       FutureTask<Archiver.Totals> running = new FutureTask<>(archiver::run);
       new Thread(running).start();
       taken.await();
@@ -53,7 +53,8 @@ class NewClusterTest {
       client.put(1, 0, 0, new byte[1]).join();
       client.claim(ClaimOptions.of(Queue.READY)).join().get(0).keep("").join();
       Archiver archiver =
-          new Archiver(client, ArchiveOptions.of(folder.resolve("out")).withFileMs(1));
+          new Archiver(
+              client, ArchiveOptions.of(Events.marked(folder.resolve("out"))).withFileMs(1));
       FutureTask<Archiver.Totals> running = new FutureTask<>(archiver::run);
       new Thread(running).start();
       while (client.admin().ledger(1).join().held() > 0) {

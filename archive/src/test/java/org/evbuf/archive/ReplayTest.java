@@ -63,6 +63,11 @@ class ReplayTest {
   }
 
   @BeforeEach
+  void markTheFolder() throws IOException {
+    Events.marked(out);
+  }
+
+  @BeforeEach
   void openRun() {
     client.admin().openRun(++run, RunSettings.of(2)).join();
   }
@@ -217,7 +222,7 @@ class ReplayTest {
   void aDumpAndAnArchiveDoNotVouchForEachOther(int archived, Condition dumped, @TempDir Path dump)
       throws Exception {
     Events.store(out, "jets", LongStream.of(3), 2, archived);
-    new Dump(dump).add(List.of(Events.stored(3, "\0", Condition.INTACT, dumped)));
+    new Dump(Events.marked(dump)).add(List.of(Events.stored(3, "\0", Condition.INTACT, dumped)));
     if (archived == 1) {
       Replay.into(client, run, List.of(out));
     } else {

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +33,11 @@ class ShipperTest {
 
   private void ship(String command) throws IOException {
     shipper(command).ship(kept.resolve("file"), Path.of("name"));
+  }
+
+  @BeforeEach
+  void markTheFolder() throws IOException {
+    Events.marked(kept);
   }
 
   @Test
@@ -135,7 +141,7 @@ class ShipperTest {
     for (String stream : List.of("jets", "muons")) {
       Files.createSymbolicLink(
           Files.createDirectories(kept.resolve("run-7")).resolve(stream),
-          Files.createDirectory(volumes.resolve(stream)));
+          Events.marked(volumes.resolve(stream)));
       Events.store(kept, stream, LongStream.of(1), 1);
     }
     String command =

@@ -2,571 +2,396 @@ package org.evbuf.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+import static org.evbuf.archive.FakeMounts.DISK;
 
 import java.io.IOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** No file counts as archived beneath a volume that isn't mounted. The tables are files here. */
+/** No file counts as archived beneath a volume that isn't mounted, and none passes for empty. */
 class VolumesTest {
-  private static final int ROOT = 1;
-
+  private FakeMounts mounts;
   private Path top;
   private Path point;
   private Path kept;
-  private List<Path> lists;
-  private Predicate<Path> landsBeneath = file -> false;
+  private Path muons;
 
   @BeforeEach
   void mountAVolume(@TempDir Path folder) throws IOException {
     top = folder.toRealPath();
-    point = Files.createDirectory(top.resolve("my data"));
-    kept = point.resolve("kept");
-    lists = List.of(top.resolve("state/used"));
-    mountAt(point);
+    mounts = new FakeMounts(top);
+    point = top.resolve("my data");
+    mounts.mount(point, DISK);
+    kept = mark(point.resolve("kept"));
+    muons = kept.resolve("run-7/muons");
   }
 
-  private static String field(Object path) {
-    return path.toString().replace(" ", "\\040");
-  }
-
-  private void inFstab(Object mountPoint) throws IOException {
-    writeFstab("root / ext4 rw 0 0\n/dev/sdb\t" + field(mountPoint) + " xfs rw 0 0\n");
-  }
-
-  private void writeFstab(String text) throws IOException {
-    Files.writeString(top.resolve("fstab"), text);
-  }
-
-  /** Makes it the only volume. */
-  private void mountAt(Path mountPoint) throws IOException {
-    unmount();
-    mount(ROOT, "sdb", "xfs", "/", mountPoint);
-  }
-
-  private void unmount() throws IOException {
-    Files.writeString(top.resolve("mounts"), "1 0 sda / / rw shared:1 - ext4 /dev/sda rw\n");
-  }
-
-  /** Mounts a folder of a disk on another mount, and returns the new one's id. */
-  private int mount(int parent, String disk, String type, Object folder, Path mountPoint)
-      throws IOException {
-    Path table = top.resolve("mounts");
-    int id = Files.readAllLines(table).size() + 1;
-    String line =
-        "%d %d %s %s %s rw - %s /dev/%s rw\n"
-            .formatted(id, parent, disk, field(folder), field(mountPoint), type, disk);
-    Files.writeString(table, line, StandardOpenOption.APPEND);
-    return id;
+  private Path mark(Path folder) throws IOException {
+    mounts.marking(folder).forATrial();
+    return folder;
   }
 
   private ArchiveFolder start(Path out) throws IOException {
-    return start(out, folder -> {});
-  }
-
-  private ArchiveFolder start(Path out, ArchiveFolder.Sync sync) throws IOException {
-    return new ArchiveFolder(out, sync, volumes());
-  }
-
-  private Volumes volumes() {
-    return new Volumes(top.resolve("mounts"), this::mountOf, top.resolve("fstab"), lists);
-  }
-
-  private Optional<String> mountOf(Path open) throws IOException {
-    return Optional.of(
-        landsBeneath.test(open)
-            ? String.valueOf(ROOT)
-            : MountInfo.read(top.resolve("mounts")).at(open.toRealPath().toString()).id());
+    return new ArchiveFolder(mounts.volumes(out), OpenFolder::force);
   }
 
   private static Path storeIn(ArchiveFolder folder) throws IOException {
     return folder.store(Events.batch("muons"));
   }
 
-  @Test
-  void filesFailUntilTheVolumeIsBack() throws IOException {
-    ArchiveFolder folder = start(kept);
-    unmount();
-    Path away = Files.move(kept, top.resolve("away"));
-    assertThatThrownBy(() -> storeIn(folder)).hasMessageContaining(point + " is not mounted");
-    assertThat(point).isEmptyDirectory();
-    Files.move(away, kept);
-    mountAt(point);
-    assertThat(storeIn(folder)).isNotEmptyFile();
+  private Map<Path, IOException> unreadIn(Path folder) throws IOException {
+    return ArchiveListing.of(mounts.volumes(folder)).unread();
   }
 
-  private void enterAContainer(Path... volumes) throws IOException {
-    Files.writeString(top.resolve("mounts"), "1 0 0:9 / / rw - overlay overlay rw\n");
-    for (int i = 0; i < volumes.length; i++) {
-      mount(ROOT, "sdb" + i, "xfs", "/", volumes[i]);
+  private static List<Path> filesIn(Path folder) throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      return all.filter(Files::isRegularFile).toList();
     }
   }
 
+  /** By an archiver, a dump, a mover and a replay. */
+  private void assertRefused(Path folder, String reason) throws IOException {
+    assertThatThrownBy(() -> start(folder)).hasMessageContaining(reason);
+    assertThatThrownBy(() -> new Dump(folder)).hasMessageContaining(reason);
+    Path other = mark(top.resolve("other"));
+    assertThatThrownBy(() -> Mover.between(folder, other)).isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> new ReplaySource(List.of(folder))).hasMessageContaining(reason);
+  }
+
+  private void assertOnlyMuonsAreRefused(String reason) throws IOException {
+    ArchiveFolder folder = start(kept);
+    assertThatThrownBy(() -> storeIn(folder))
+        .isInstanceOf(PartialFailure.class)
+        .hasMessageContaining(reason);
+    assertThat(folder.store(Events.batch("jets"))).isNotEmptyFile();
+    assertThat(unreadIn(kept)).containsOnlyKeys(muons);
+    assertThatThrownBy(() -> start(muons)).hasMessageContaining(reason);
+  }
+
   @Test
-  void aMountPointThatIsBoundOntoItselfIsNoVolume() throws IOException {
-    inFstab(point);
-    unmount();
-    mount(ROOT, "sda", "ext4", point, point);
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining(point + " is not mounted");
+  void filesFailUntilTheVolumeIsBack() throws IOException {
+    ArchiveFolder folder = start(kept);
+    mounts.unmount(point);
+    assertThatThrownBy(() -> storeIn(folder)).hasMessageContaining("not mounted");
     assertThat(point).isEmptyDirectory();
-
-    unmount();
-    mount(mount(ROOT, "sdb", "xfs", "/", point), "sdb", "xfs", "/", point);
-    assertThat(storeIn(start(kept))).isNotEmptyFile();
+    mounts.mount(point, DISK);
+    assertThat(storeIn(folder)).isNotEmptyFile();
   }
 
   @Test
-  void aServicesOwnBindMountsAreNotMissedOutsideIt() throws IOException {
-    unmount();
-    mount(mount(ROOT, "sdb", "xfs", "/", point), "sdb", "xfs", "/kept", kept);
-    mount(ROOT, "sda", "ext4", top.resolve("state"), top.resolve("state"));
-    assertThat(storeIn(start(kept))).isNotEmptyFile();
-    mountAt(point);
-    assertThat(storeIn(start(kept))).isNotEmptyFile();
-  }
-
-  @Test
-  void aContainerGetsNoEmptyMountPointForItsVolume() throws IOException {
-    writeFstab("none " + field(point) + " none noauto\n");
-    enterAContainer(point);
-    assertThat(storeIn(start(kept))).isNotEmptyFile();
-    enterAContainer();
-    mount(ROOT, "sda", "ext4", "/data", point);
-    assertThatThrownBy(() -> start(kept))
-        .hasMessageContainingAll(point + " is not mounted", "the folder /data of /dev/sda");
-  }
-
-  /** Leaves an empty mount point, and returns where the volume's contents went. */
-  private Path takeContentsAway() throws IOException {
-    Path away = Files.move(point, top.resolve("away"));
-    Files.createDirectory(point);
-    return away;
-  }
-
-  @Test
-  void aBoundFolderTakesNothingUntilItIsMarked() throws IOException {
-    unmount();
-    mount(ROOT, "sdb", "xfs", "/a, b", point);
-    assertThatThrownBy(() -> start(kept))
-        .hasMessageContaining("the folder /a, b of /dev/sdb")
-        .hasMessageEndingWith("evbuf mark-volume '" + point + "'");
+  void aStartNeedsNoListToMissAVolume() throws IOException {
+    mounts.unmount(point);
+    Path link = Files.createSymbolicLink(top.resolve("link"), point);
+    for (Path out : List.of(kept, point, link.resolve("kept"))) {
+      assertThatThrownBy(() -> start(out)).hasMessageContaining("not mounted");
+    }
     assertThat(point).isEmptyDirectory();
-
-    volumes().mark(point);
-    ArchiveFolder running = start(kept);
-    Files.move(kept, point.resolve("earlier"));
-    assertThat(storeIn(running)).isNotEmptyFile();
-  }
-
-  @Test
-  void aContainerGetsNoOtherDisksFolderOfTheSamePath() throws IOException {
-    writeFstab("none " + field(point) + " none noauto\n");
-    enterAContainer();
-    mount(ROOT, "sdb", "xfs", "/data", point);
-    volumes().mark(point);
-    assertThat(storeIn(start(kept))).isNotEmptyFile();
-    takeContentsAway();
-    enterAContainer();
-    mount(ROOT, "sda", "xfs", "/data", point);
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
-    assertThat(point).isEmptyDirectory();
+    assertRefused(Files.createDirectory(kept), "not mounted");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"nfs4 store:/data", "cifs //store/data", "virtiofs data"})
-  void aServerMayExportTheFolderBeneathItsVolume(String typeAndSource) throws IOException {
-    unmount();
-    String line = "2 1 0:50 / %s rw - %s rw\n".formatted(field(point), typeAndSource);
-    Files.writeString(top.resolve("mounts"), line, StandardOpenOption.APPEND);
-    volumes().mark(point);
+  @ValueSource(strings = {"/data ext4 /dev/sda", "/ nfs4 store:/data", "/ tmpfs none", DISK})
+  void nothingElseThatIsMountedThereDoes(String what) throws IOException {
     ArchiveFolder running = start(kept);
-    Path away = takeContentsAway();
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
-    assertThatThrownBy(() -> storeIn(running)).hasMessageContaining("is not mounted");
-    assertThatThrownBy(() -> new ReplaySource(List.of(point), volumes()))
-        .hasMessageContaining("is not mounted");
-
-    Files.delete(point);
-    Files.move(away, point);
-    assertThat(storeIn(running)).isNotEmptyFile();
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aBoundFolderNoLongerDoesOnceAWholeVolumeWasInItsPlace(boolean restarted) throws IOException {
-    unmount();
-    mount(ROOT, "sda", "ext4", "/data", point);
-    volumes().mark(point);
-    ArchiveFolder first = start(kept);
-    mountAt(point);
-    ArchiveFolder running = restarted ? start(kept) : first;
-    assertThat(storeIn(running)).isNotEmptyFile();
-    unmount();
-    mount(ROOT, "sda", "ext4", "/data", point);
-    assertThatThrownBy(() -> start(kept))
-        .hasMessageContainingAll("is not mounted", lists.get(0).toString());
-    assertThatThrownBy(() -> storeIn(running)).hasMessageContaining("is not mounted");
-
-    Files.delete(lists.get(0));
-    assertThat(storeIn(start(kept))).isNotEmptyFile();
+    mounts.unmount(point);
+    mounts.list(point, what);
+    Files.createDirectory(kept);
+    assertThatThrownBy(() -> storeIn(running)).hasMessageContaining("not mounted");
+    assertRefused(kept, "not mounted");
   }
 
   @Test
-  void aMarkerCountsOnlyOnTheWayFromTheMountPoint() throws IOException {
-    unmount();
-    mount(ROOT, "sdb", "xfs", "/data", point);
-    volumes().mark(top);
-    volumes().mark(Files.createDirectory(point.resolve("other")));
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("no marker");
-    volumes().mark(Files.createDirectory(kept));
-    assertThat(storeIn(start(kept))).isNotEmptyFile();
+  void aMarkerFurtherUpVouchesOnlyForRunsAndStreams() throws IOException {
+    mark(point);
+    assertRefused(Files.createDirectory(point.resolve("data")), "has no marker");
+    storeIn(start(kept));
+    assertThat(unreadIn(muons)).isEmpty();
+    assertThat(start(kept.resolve("run-8")).store(Events.batch("jets"))).isNotEmptyFile();
   }
 
   @Test
   void filesThatWentBeneathAVolumeAreNoMarker() throws IOException {
     storeIn(start(kept));
-    Files.writeString(lists.get(0), "volume " + field(point) + "\n"); // As 0.16.0 noted it.
-    unmount();
-    mount(ROOT, "sda", "ext4", "/data", point);
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("no marker");
+    VolumeMarker.removeFrom(kept);
+    Files.createFile(kept.resolve(".evbuf-volume")); // As 0.17.0 marked it.
+    assertRefused(kept, "has no marker");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{", "{}", "null"})
+  void aDamagedMarkerIsNoneAndCanBeMadeAgain(String content) throws IOException {
+    Files.writeString(kept.resolve(VolumeMarker.FILE), content);
+    assertRefused(kept, "has no marker");
+    assertThat(storeIn(start(mark(kept)))).isNotEmptyFile();
+  }
+
+  /** Returns once a new file would get a later change time than any has now. */
+  private void awaitTheNextTick() throws IOException {
+    Object now = Files.getAttribute(Files.createTempFile(top, "", ""), "unix:ctime");
+    await()
+        .until(
+            () -> !Files.getAttribute(Files.createTempFile(top, "", ""), "unix:ctime").equals(now));
   }
 
   @Test
-  void noMarkerIsMadeWhereTheVolumeIsKnownToBeAbsent() throws IOException {
-    writeFstab("/dev/sdb /big xfs rw\n/big/data " + field(point) + " none bind\n");
-    assertThatThrownBy(() -> volumes().mark(kept)).hasMessageContaining("is not a folder");
-    unmount();
-    assertThatThrownBy(() -> volumes().mark(point)).hasMessageContaining("is not mounted");
-    mount(ROOT, "sda", "ext4", "/big/data", point);
-    assertThatThrownBy(() -> volumes().mark(point)).hasMessageContaining("/big is not mounted");
-    assertThat(point).isEmptyDirectory();
+  void aMarkerThatIsCopiedBeneathAVolumeCountsForNothing() throws Exception {
+    awaitTheNextTick();
+    String copy = top.resolve("beneath of my data").toString();
+    assertThat(new ProcessBuilder("cp", "-a", kept.toString(), copy).start().waitFor()).isZero();
+    mounts.uncover(point);
+    assertRefused(kept, "was copied or moved");
   }
 
   @Test
-  void aCopyThatNothingListsIsReadWithoutAMarker() throws IOException {
-    unmount();
-    Path file = storeIn(start(kept));
-    mount(ROOT, "sdb", "xfs", "/copy", point);
-    assertThat(ArchiveListing.of(kept, volumes().mounts()).files()).containsExactly(List.of(file));
+  void norDoesOneThatIsMovedThere() throws IOException {
+    Path spool = mark(top.resolve("spool"));
+    mounts.unmount(point);
+    Files.move(spool, kept);
+    assertRefused(kept, "was copied or moved");
+    assertThat(storeIn(start(mark(kept)))).isNotEmptyFile();
   }
 
   @Test
-  void aBindMountDoesNotLeadBeneathAVolume() throws IOException {
-    writeFstab("/dev/sdb /big xfs rw\n/big/data " + field(point) + " none bind\n");
-    unmount();
-    mount(ROOT, "sda", "ext4", "/big/data", point);
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("/big is not mounted");
-    mount(ROOT, "sdb", "xfs", "/", Path.of("/big"));
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("what is bound from it");
+  void aMarkerHoldsInAContainerAndAfterAChangeOfItsMode() throws IOException {
+    awaitTheNextTick();
+    Files.setAttribute(kept.resolve(VolumeMarker.FOLDER), "unix:mode", 0775);
+    Path inside = Files.move(kept, top.resolve("inside"));
+    mounts.list(inside, "/kept xfs /dev/sdb");
+    assertThat(storeIn(start(inside))).isNotEmptyFile();
+  }
 
-    mountAt(Path.of("/big"));
-    mount(ROOT, "sdb", "xfs", "/data", point);
-    volumes().mark(point);
+  @Test
+  void andOnAFileSystemThatNumbersItsFilesAnew() throws IOException {
+    Path file = kept.resolve(VolumeMarker.FILE);
+    Files.writeString(file, Files.readString(file).replaceFirst("\"inode\":\\d+", "\"inode\":0"));
     assertThat(storeIn(start(kept))).isNotEmptyFile();
   }
 
   @Test
-  void aBindInFstabNeedsAMarkerToo() throws IOException {
-    writeFstab("/tank/data " + field(point) + " none bind\n");
-    unmount();
-    mount(ROOT, "sdb", "zfs", "/data", point);
-    volumes().mark(point);
+  void aRunningArchiverGoesOnToANewDiskButNotBack() throws IOException {
     ArchiveFolder running = start(kept);
-    assertThat(storeIn(start(kept))).isNotEmptyFile();
+    long markedMs = System.currentTimeMillis();
+    await().until(() -> System.currentTimeMillis() > markedMs);
+    mounts.mount(kept, "/ xfs /dev/sdc");
+    mark(kept);
+    assertThat(storeIn(running)).isNotEmptyFile();
+    mounts.unmount(kept);
+    assertThatThrownBy(() -> storeIn(running)).hasMessageContaining("not mounted");
+  }
 
-    takeContentsAway();
-    unmount();
-    mount(ROOT, "sda", "ext4", "/tank/data", point);
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("the folder /tank/data");
-    assertThatThrownBy(() -> storeIn(running)).hasMessageContaining("is not mounted");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneStreamsVolumeFailsThatStreamAlone(boolean mountPointGoesToo) throws IOException {
+    Files.delete(storeIn(start(kept)));
+    mounts.mount(muons, "/ xfs /dev/sdc");
+    mark(muons);
+    mounts.unmount(muons);
+    if (mountPointGoesToo) {
+      Files.delete(muons);
+    }
+    assertOnlyMuonsAreRefused("not mounted");
+    assertThat(unreadIn(kept.resolve("run-7"))).containsOnlyKeys(muons);
+
+    mounts.mount(muons, "/ xfs /dev/sdc");
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
   }
 
   @Test
-  void fstabMayBindAFolderOntoItself() throws IOException {
-    writeFstab(field(point) + " " + field(point) + " none nodev,bind\n");
-    unmount();
-    mount(ROOT, "sda", "ext4", point, point);
+  void soDoesOneThatWasNeverMounted() throws IOException {
+    Files.createDirectories(muons);
+    assertOnlyMuonsAreRefused("may not be mounted");
+    mark(muons);
     assertThat(storeIn(start(kept))).isNotEmptyFile();
   }
 
   @Test
-  void aSubvolumeIsAWholeVolume() throws IOException {
-    inFstab(point);
-    String root = "1 0 0:9 / / rw - btrfs /dev/sda rw,subvolid=5,subvol=/\n";
-    String line = "2 1 0:9 %1$s %1$s rw - btrfs /dev/sda rw,subvol=%2$s\n";
-    Files.writeString(top.resolve("mounts"), root + line.formatted(field(point), field(point)));
-    assertThat(storeIn(start(kept))).isNotEmptyFile();
-    Files.writeString(top.resolve("mounts"), root + line.formatted(field(point), "/"));
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
+  void andOneThatWasOnlySeenWithoutAMarker() throws IOException {
+    storeIn(start(kept));
+    mounts.mount(muons, "/beneath ext4 /dev/sda");
+    assertOnlyMuonsAreRefused("not mounted");
+    mounts.unmount(muons);
+    assertOnlyMuonsAreRefused("not mounted");
   }
 
   @Test
-  void aVolumeThatALaterMountCoversIsAbsent() throws IOException {
-    inFstab(kept);
-    mountAt(kept);
-    mount(ROOT, "sdc", "xfs", "/", point);
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining(kept + " is not mounted");
+  void aStreamsVolumeThatWasMarkedElsewhereIsNamedAtItsFirstUse() throws IOException {
+    Files.delete(storeIn(start(kept)));
+    mounts.cover(muons);
+    VolumeMarker.makeIn(muons, mounts.volumes(muons).mounts());
+    assertThat(unreadIn(kept)).isEmpty();
+    mounts.uncover(muons);
+    assertOnlyMuonsAreRefused("not mounted");
+  }
+
+  @Test
+  void aStreamsEarlierFolderNoLongerDoes() throws IOException {
+    mounts.list(Files.createDirectories(muons), "/ nfs4 store:/muons");
+    mark(muons);
+    mounts.cover(muons);
+    assertThat(storeIn(start(mark(muons).resolve("../..")))).isNotEmptyFile();
+    mounts.uncover(muons);
+    assertOnlyMuonsAreRefused("not mounted");
+  }
+
+  @Test
+  void aVolumeThatIsGoneForGoodCanBeGivenUp() throws IOException {
+    mounts.mount(muons, "/ xfs /dev/sdc");
+    mark(muons);
+    mounts.unmount(muons);
+    Files.delete(muons);
+    String refusal = String.valueOf(unreadIn(kept).get(muons));
+    Files.delete(Path.of(refusal.substring(refusal.indexOf("remove ") + "remove ".length())));
+    assertThat(storeIn(start(kept))).isNotEmptyFile();
+  }
+
+  @Test
+  void aLinkMustLeadToAMarkedFolder() throws IOException {
+    Path far = top.resolve("far");
+    mounts.mount(far, "/ xfs /dev/sdc");
+    Files.createDirectories(muons.getParent());
+    Files.createSymbolicLink(muons, mark(far));
+    assertThat(storeIn(start(kept)).toRealPath()).startsWith(far);
+    mounts.unmount(far);
+    assertOnlyMuonsAreRefused("not mounted");
+    assertThat(far).isEmptyDirectory();
+  }
+
+  @Test
+  void aManifestStaysWhileTheFolderBeneathAStreamIsBoundInItsPlace() throws IOException {
+    mounts.mount(muons, "/muons xfs /dev/sdc");
+    mark(muons);
+    Path file = kept.relativize(storeIn(start(kept)));
+    Manifest manifest =
+        new Manifest(
+            7,
+            null,
+            null,
+            null,
+            BigInteger.ZERO,
+            true,
+            Map.of(),
+            List.of(new Manifest.Listed(file.toString(), "muons", 1, 1, "")));
+    mounts.uncover(muons);
+    assertThatThrownBy(() -> manifest.hasFilesIn(kept.resolve("run-7"), mounts.volumes(kept)))
+        .hasMessageContaining("not mounted");
   }
 
   @Test
   void aMoverTakesAnEmptyMountPointNeitherForItsSourceNorForItsTarget() throws IOException {
-    Path spool = top.resolve("spool");
+    Path spool = mark(top.resolve("spool"));
     Path file = storeIn(start(spool));
-    Destination tape = new Destination.Folder(start(point));
-    unmount();
-    mount(ROOT, "sda", "ext4", "/tape", point);
-    assertThat(new Mover(spool, tape, volumes(), HangWatch.PATIENCE).moveAll().failures()).isOne();
+    Mover there = Mover.between(spool, mark(top.resolve("tape")));
+    Mover back = Mover.between(top.resolve("tape"), spool);
+    Files.move(top.resolve("tape"), top.resolve("away"));
+    Files.createDirectory(top.resolve("tape"));
+    assertThat(there.moveAll().failures()).isOne();
+    assertThat(back.moveAll().failures()).isOne();
     assertThat(file).isNotEmptyFile();
-
-    Destination back = new Destination.Folder(start(spool));
-    assertThat(new Mover(point, back, volumes(), HangWatch.PATIENCE).moveAll().failures()).isOne();
   }
 
   @Test
-  void aListInAContainersOwnLayerVouchesForNoVolume() throws IOException {
-    enterAContainer(point);
-    assertThatThrownBy(() -> start(kept))
-        .hasMessageContainingAll(point.toString(), "XDG_STATE_HOME");
-    assertThat(storeIn(start(top.resolve("trial")))).isNotEmptyFile();
+  void aFolderThatAMoverHasEmptiedStillPasses() throws IOException {
+    Path file = storeIn(start(mark(top.resolve("spool"))));
+    Files.move(file, Files.createDirectories(muons).resolve(file.getFileName()));
+    Shipper shipper = new Shipper("true {file} {name}", Duration.ofMinutes(1));
+    Mover mover =
+        new Mover(mounts.volumes(kept), new Destination.Remote(shipper), HangWatch.PATIENCE);
+    assertThat(mover.moveAll().files()).isOne();
+    assertThat(mover.moveAll().failures()).isZero();
+  }
 
-    inFstab(point);
+  @Test
+  void aServicesOwnBindMountsAreNoVolumes() throws IOException {
+    storeIn(start(kept));
+    mounts.list(kept, "/kept xfs /dev/sdb");
+    mounts.list(muons, "/kept/run-7/muons xfs /dev/sdb");
     assertThat(storeIn(start(kept))).isNotEmptyFile();
-    enterAContainer();
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining(point + " is not mounted");
-  }
-
-  @Test
-  void norDoesAListOnAnotherVolumeThatMayBeAwayToo() throws IOException {
-    enterAContainer(point, top.resolve("state"));
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("can't note the volume");
-    inFstab(top.resolve("state"));
-    assertThat(storeIn(start(kept))).isNotEmptyFile();
-
-    enterAContainer();
-    Files.move(top.resolve("state"), top.resolve("away"));
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("state is not mounted");
-  }
-
-  @Test
-  void aVolumeInMemoryNeedsNoListThatOutlastsIt() throws IOException {
-    enterAContainer(point);
-    Path mounts = top.resolve("mounts");
-    Files.writeString(mounts, Files.readString(mounts).replace(" xfs ", " tmpfs "));
-    assertThat(storeIn(start(kept))).isNotEmptyFile();
-  }
-
-  @Test
-  void norDoesAListInMemory() throws IOException {
-    mount(ROOT, "memory", "tmpfs", "/", top.resolve("state"));
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("XDG_STATE_HOME");
-  }
-
-  @Test
-  void norDoesAListOnTheVolumeItself() throws IOException {
-    lists = List.of(point.resolve("state/used"));
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("can't note the volume");
-
-    lists = List.of(lists.get(0), Volumes.listOutsideHome(top).orElseThrow());
-    assertThat(storeIn(start(kept))).isNotEmptyFile();
-    unmount();
-    Files.move(point, top.resolve("away"));
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining(point + " is not mounted");
-  }
-
-  @Test
-  void aLaterStartMissesItToo() throws IOException {
-    start(kept);
-    unmount();
-    Path link = Files.createSymbolicLink(top.resolve("link"), point);
-    for (Path out : List.of(kept, point, link.resolve("other"))) {
-      assertThatThrownBy(() -> start(out))
-          .hasMessageContaining("is not mounted")
-          .hasMessageContaining("state/used");
-    }
-    Files.delete(top.resolve("state/used"));
-    assertThat(storeIn(start(kept))).isNotEmptyFile();
-  }
-
-  @Test
-  void aListingMissesAVolumeWhoseMountPointWentWithIt() throws IOException {
-    Path stream = Files.createDirectories(top.resolve("out/run-7/muons"));
-    mountAt(stream);
-    Files.delete(storeIn(start(top.resolve("out"))));
-    unmount();
-    Files.move(stream.getParent(), top.resolve("away"));
-    assertThat(ArchiveListing.of(top.resolve("out"), volumes().mounts()).unread())
-        .containsOnlyKeys(stream);
-  }
-
-  @Test
-  void aMoverMissesAStreamsVolumeOnWhichItHasSeenFiles() throws IOException {
-    Path out = top.resolve("out");
-    Path file = storeIn(start(out));
-    mountAt(file.getParent());
-    Shipper refusing = new Shipper("false {file} {name}", Duration.ofMinutes(1));
-    Mover mover = new Mover(out, new Destination.Remote(refusing), volumes(), HangWatch.PATIENCE);
-    mover.moveAll();
-    unmount();
-    Files.delete(file);
-    assertThat(mover.moveAll().failures()).isOne();
+    assertThat(muons.resolve(ArchiveFolder.PARTIAL)).isEmptyDirectory();
   }
 
   @Test
   void aVolumeForTheDraftsGetsNoneThatMustBeRenamedOffIt() throws IOException {
-    Path drafts = Files.createDirectories(top.resolve("out/.partial"));
-    mountAt(drafts);
+    Path drafts = kept.resolve(".partial");
+    mounts.mount(drafts, "/ xfs /dev/sdc");
     List<Path> written = new ArrayList<>();
-    start(top.resolve("out"))
-        .add(top.resolve("out/run-7/muons/file"), draft -> written.add(draft.path));
+    start(kept).add(muons.resolve("file"), draft -> written.add(draft.path));
     assertThat(written).singleElement().matches(draft -> !draft.startsWith(drafts));
   }
 
   @Test
-  void aFirstStartGoesByFstab() throws IOException {
-    unmount();
-    inFstab(point + "/");
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
-    assertThat(point).isEmptyDirectory();
-    assertThat(storeIn(start(top.resolve("my data 2")))).isNotEmptyFile();
-  }
-
-  @Test
-  void fstabMayNameTheVolumeThroughALink() throws IOException {
-    unmount();
-    inFstab(Files.createSymbolicLink(top.resolve("mnt"), top).resolve("my data"));
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
-    mountAt(point);
-    assertThat(storeIn(start(kept))).isNotEmptyFile();
-  }
-
-  @Test
-  void aVolumeThatNoLaterStartWouldKnowOfIsRefused() throws IOException {
-    Files.createFile(top.resolve("state"));
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("XDG_STATE_HOME");
-    inFstab(point);
-    assertThat(storeIn(start(kept))).isNotEmptyFile();
-  }
-
-  @Test
-  void aRunningArchiverOutlastsItsList() throws IOException {
+  void aVolumeThatGoesWhileADraftIsWrittenFailsIt() throws IOException {
     ArchiveFolder folder = start(kept);
-    Files.delete(top.resolve("state/used"));
-    unmount();
-    assertThatThrownBy(() -> storeIn(folder)).hasMessageContaining("is not mounted");
-  }
-
-  @Test
-  void aUserWithoutAHomeHasAListElsewhere() throws IOException {
-    Files.createFile(top.resolve("state"));
-    lists = List.of(top.resolve("state/used"), Volumes.listOutsideHome(top).orElseThrow());
-    start(kept);
-    unmount();
-    assertThatThrownBy(() -> start(kept)).hasMessageContaining("is not mounted");
-  }
-
-  @Test
-  void neitherAMoverNorAReplayTakesAStreamsAbsentVolumeForEmpty() throws IOException {
-    storeIn(start(kept));
-    inFstab(Files.createDirectory(kept.resolve("run-7/jets")));
-    assertThatThrownBy(() -> new ReplaySource(List.of(kept), volumes()))
-        .hasMessageContaining("jets is not mounted");
-    Destination tape = new Destination.Folder(start(top.resolve("tape")));
-    assertThat(new Mover(kept, tape, volumes(), HangWatch.PATIENCE).moveAll().failures()).isOne();
-  }
-
-  @Test
-  void aVolumeCountsThoughOnlyAWalkThroughItHasMountedIt() throws IOException {
-    inFstab(point);
-    unmount();
-    Volumes.Mounts beforeTheWalk = volumes().mounts();
-    mountAt(point);
-    assertThat(beforeTheWalk.require(kept).at(kept.toString()).point()).isEqualTo(point.toString());
-  }
-
-  @Test
-  void aVolumeThatGoesDuringAFileFailsIt() throws IOException {
-    ArchiveFolder folder = start(point, synced -> unmount());
-    assertThatThrownBy(() -> storeIn(folder)).hasMessageContaining("is not mounted");
-    assertThat(point.resolve("run-7/muons")).isEmptyDirectory();
-  }
-
-  @Test
-  void aVolumeThatIsBackByAFilesEndFailsItToo() throws IOException {
-    ArchiveFolder folder = start(point, synced -> mountAt(point));
-    Path file = point.resolve("run-7/muons/0.h5");
-    ArchiveFolder.Content whileAbsent =
-        draft -> {
-          unmount();
-          draft.write(0);
-        };
-    assertThatThrownBy(() -> folder.add(file, whileAbsent)).hasMessageContaining("is not mounted");
-    assertThat(file).doesNotExist();
-    assertThat(point.resolve(".partial")).isEmptyDirectory();
+    assertThatThrownBy(() -> folder.add(muons.resolve("0.h5"), draft -> mounts.unmount(point)))
+        .isInstanceOf(IOException.class);
+    assertThat(point).isEmptyDirectory();
   }
 
   @Test
   void soDoesOneThatIsThereForEveryLookAndForNoWrite() throws IOException {
-    ArchiveFolder folder = start(point);
-    landsBeneath = file -> true;
-    assertThatThrownBy(() -> storeIn(folder)).hasMessageContaining("not mounted all the while");
-    landsBeneath = file -> false;
-    assertThat(storeIn(folder)).isNotEmptyFile();
-    assertThat(point.resolve(".partial")).isEmptyDirectory();
+    ArchiveFolder folder = start(kept);
+    ArchiveFolder.Content landingBeneath =
+        draft -> {
+          Path beneath = top.resolve("beneath of my data").resolve(point.relativize(draft.path));
+          Files.createDirectories(beneath.getParent());
+          Files.move(draft.path, beneath);
+          // Only so that it reads back.
+          Files.createSymbolicLink(draft.path, beneath);
+          mounts.uncover(point);
+          Files.createDirectories(muons);
+        };
+    assertThatThrownBy(() -> folder.add(muons.resolve("0.h5"), landingBeneath))
+        .hasMessageContaining("not mounted all the while");
+    assertThat(filesIn(point)).isEmpty();
   }
 
   @Test
-  void soDoesOneThatKeepsItsIdWhileItIsMovedAwayOrCovered() throws IOException {
-    ArchiveFolder folder = start(point);
-    landsBeneath = file -> !file.getFileName().toString().startsWith("pin-");
-    assertThatThrownBy(() -> storeIn(folder)).hasMessageContaining("not mounted all the while");
+  void syncsReachAVolumeThatIsCoveredMeanwhile() throws IOException {
+    Files.createDirectories(top.resolve("beneath of my data").resolve(point.relativize(muons)));
+    Path file = muons.resolve("0.h5");
+    List<Path> synced = new ArrayList<>();
+    ArchiveFolder.Sync whileAway =
+        folder -> {
+          if (synced.isEmpty()) {
+            mounts.unmount(point);
+          }
+          assertThat(folder.read(folder.path().relativize(file))).containsExactly(1);
+          folder.force();
+          synced.add(folder.path());
+        };
+    new ArchiveFolder(mounts.volumes(kept), whileAway).add(file, draft -> draft.write(1));
+    assertThat(synced).containsExactly(muons, muons.getParent(), kept);
+    mounts.mount(point, DISK);
+    assertThat(file).isNotEmptyFile();
   }
 
   @Test
-  void theKernelDoesNotTakeAPinForItsDraft() throws IOException {
-    try (MountPin unused = new MountPin(top.resolve("pin-a draft"), MountPin::mountOf)) {
-      assertThat(MountPin.mountOf(top.resolve("a draft"))).isEmpty();
-    }
-  }
-
-  @Test
-  void theKernelNamesAPinsMountAsItsTableDoes() throws IOException {
-    Path file = top.resolve("a pin");
-    String id = MountInfo.read(Path.of("/proc/self/mountinfo")).at(file.toString()).id();
-    try (MountPin pin = new MountPin(file, MountPin::mountOf)) {
-      pin.requireOn(new Volumes.Volume(id, 0));
-      assertThatThrownBy(() -> pin.requireOn(new Volumes.Volume(id + "0", 0)))
-          .hasMessageContaining("not mounted all the while");
+  void anOpenFolderIsSyncedThoughItsPathLeadsNowhere() throws IOException {
+    try (OpenFolder open = OpenFolder.at(kept)) {
+      mounts.unmount(point);
+      assertThatThrownBy(() -> OpenFolder.force(kept)).isInstanceOf(IOException.class);
+      open.force();
     }
   }
 
   @Test
   void aPathThroughAMissingFolderMakesNothingBeneathAVolume() throws IOException {
-    inFstab(point);
-    unmount();
+    mounts.unmount(point);
     Files.createSymbolicLink(top.resolve("link"), point);
-    assertThatThrownBy(() -> start(top.resolve("missing/../link/kept")))
-        .hasMessageContaining("leads nowhere");
+    Path dotted = top.resolve("missing/../link/kept");
+    assertThatThrownBy(() -> start(dotted)).hasMessageContaining("leads nowhere");
+    assertThatThrownBy(() -> mark(dotted)).hasMessageContaining("leads nowhere");
     assertThat(point).isEmptyDirectory();
-  }
-
-  @Test
-  void oneStreamsVolumeFailsThatStreamAlone() throws IOException {
-    Path out = top.resolve("out");
-    inFstab(out.resolve("run-7/muons"));
-    ArchiveFolder folder = start(out);
-    assertThatThrownBy(() -> storeIn(folder))
-        .isInstanceOf(PartialFailure.class)
-        .hasMessageContaining("is not mounted");
   }
 }

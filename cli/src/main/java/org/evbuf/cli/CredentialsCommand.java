@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.evbuf.archive.Volumes;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Credentials;
 import org.evbuf.protocol.net.CredentialsFolder;
@@ -69,9 +68,6 @@ final class CredentialsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (out != null) {
-      Volumes.local().require(out);
-    }
     if (source.addTo != null) {
       require(!hosts.isEmpty(), "--add-to needs --host");
       addHosts(source.addTo, hosts);

@@ -6,7 +6,6 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.evbuf.archive.Volumes;
 import org.evbuf.client.Fragment;
 import org.evbuf.protocol.Selection;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +28,6 @@ final class FragmentListing {
 
   @Option(names = "--values", description = "With --json, include the bytes, in base64.")
   boolean values;
-
-  private final Volumes volumes = Volumes.local();
 
   @JsonInclude(JsonInclude.Include.NON_NULL)
   record Row(
@@ -69,7 +66,6 @@ final class FragmentListing {
   /** With the trigger type of their event, unless that is empty. */
   void print(Output output, long run, String type, List<Fragment> fragments) throws IOException {
     if (folder != null) {
-      volumes.require(folder);
       Files.createDirectories(folder);
     }
     for (Fragment fragment : fragments) {

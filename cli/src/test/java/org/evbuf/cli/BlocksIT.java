@@ -83,6 +83,7 @@ class BlocksIT {
     try (Cluster cluster = new Cluster(folder, "--nodes 3");
         EvbufClient client = cluster.connect()) {
       putAndClose(cluster, client);
+      cluster.shell.mark("kept", "tape");
       cluster.shell.background("archive --out kept --file-size 8K --file-time 200ms");
       cluster.shell.background("archive --out kept --file-time 200ms --move-to tape");
       cluster.kill(1);
@@ -109,6 +110,7 @@ class BlocksIT {
       S3Server.start(cluster.shell, folder);
       putAndClose(cluster, client);
       String ship = "test -e online; '" + rclone + "' copyto {file} store:kept/{name}";
+      cluster.shell.mark("spool");
       Shell.Job archiver =
           cluster.shell.start(
               List.of(

@@ -54,7 +54,7 @@ class DataFolderCommandsTest {
   void aFileThatHasLostItsEndIsDumpedButNotReleased(int bytes, @TempDir Path whole)
       throws IOException {
     String table =
-        Printed.by("dump " + data + " --json --out " + whole, "")
+        Printed.by("dump " + data + " --json --out " + Printed.marked(whole), "")
             .replaceAll("(?s).*(\"runs\":\\[.*?]).*", "$1");
     try (RandomAccessFile file = openData()) {
       file.setLength(bytes);
@@ -100,6 +100,6 @@ class DataFolderCommandsTest {
   }
 
   private String dump(String flags) {
-    return Printed.by("dump " + data + " --out " + out + flags, "");
+    return Printed.by("dump " + data + " --out " + Printed.marked(out) + flags, "");
   }
 }

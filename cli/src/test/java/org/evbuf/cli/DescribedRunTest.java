@@ -66,7 +66,8 @@ class DescribedRunTest {
     evbuf("run keep 7 --from 0 --to 9 --stream all");
     evbuf("run close 7");
     try (EvbufClient client = EvbufClient.connect(cluster.address(0))) {
-      Archiver archiver = new Archiver(client, ArchiveOptions.of(out).withFileMs(100));
+      Archiver archiver =
+          new Archiver(client, ArchiveOptions.of(Printed.marked(out)).withFileMs(100));
       FutureTask<Archiver.Totals> running = new FutureTask<>(archiver::run);
       new Thread(running).start();
       await().atMost(Duration.ofMinutes(1)).until(() -> archiver.totals().events() == 1);

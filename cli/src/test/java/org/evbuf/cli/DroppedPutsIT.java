@@ -79,6 +79,7 @@ class DroppedPutsIT {
         long kept = dropped(client, seeds.get(0)).kept();
         kill(returned);
 
+        shell.mark("dump");
         assertThat(shell.evbuf("dump n0 --out dump --release").ok().out())
             .contains("DROPPED", "RELEASED");
         start(shell, seeds, 0);

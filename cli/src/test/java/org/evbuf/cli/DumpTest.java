@@ -207,7 +207,7 @@ class DumpTest {
   }
 
   private String dump(Path folder, String flags) {
-    return Printed.by("dump " + folder + " --out " + out + flags, "");
+    return Printed.by("dump " + folder + " --out " + Printed.marked(out) + flags, "");
   }
 
   private String replay() {

@@ -41,8 +41,8 @@ class LauncherIT {
   void argumentsKeepTheirLettersWithoutAUsableLocale() throws Exception {
     for (String locale : List.of("", "C", "xx_XX.UTF-8")) {
       String command =
-          "LANG= LC_CTYPE= LC_ALL=$0 top/bin/evbuf archive --move-only --out top"
-              + " --move-to \"$(printf 'donn\\303\\251es')\" && rm -r \"$(printf 'donn\\303\\251es')\"";
+          "LANG= LC_CTYPE= LC_ALL=$0 top/bin/evbuf mark-volume --trial"
+              + " \"$(printf 'donn\\303\\251es')\" && rm -r \"$(printf 'donn\\303\\251es')\"";
       shell.run("sh", "-c", command, locale).ok();
     }
   }

@@ -158,8 +158,9 @@ class MainJobIT {
     assertThat(kept.get("stream").asText()).isEqualTo("muons");
     cluster.evbuf("release " + held(kept)).ok();
 
+    cluster.shell.mark("archive", "tape");
     // No file can be moved there.
-    Files.createFile(Files.createDirectory(folder.resolve("tape")).resolve("run-4"));
+    Files.createFile(folder.resolve("tape/run-4"));
     Shell.Job archiver =
         cluster.shell.background(
             "archive --out archive --file-time 100ms --run 3-4 --stream jets, muons --move-to tape");
@@ -213,6 +214,7 @@ class MainJobIT {
 
     Shell.Job watch = cluster.shell.background("status --watch");
     Shell.Job web = cluster.shell.background("web --port 0 --history history.json");
+    cluster.shell.mark("watched");
     Shell.Job archiver =
         cluster.shell.background("archive --out watched --http-port " + (cluster.port + 6));
     awaitHealthy(cluster.port + 6);

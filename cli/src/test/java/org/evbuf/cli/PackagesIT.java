@@ -69,6 +69,7 @@ class PackagesIT {
     evbuf("cluster", "init", "--nodes", "3", "--wait", "2m").ok();
     units.add(start("evbuf-gateway", "--port " + (port + 3)));
     units.add(start("evbuf-web", "--port " + (port + 4)));
+    evbuf("mark-volume", "--trial", "archive").ok();
     units.add(start("evbuf-archive", "--out archive --run 2"));
     await().atMost(Shell.PATIENCE).until(() -> !Ports.isFree(port + 3) && !Ports.isFree(port + 4));
 

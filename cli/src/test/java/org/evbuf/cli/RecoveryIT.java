@@ -189,6 +189,7 @@ class RecoveryIT {
           .until(() -> cluster.evbuf("status").out().contains("won't rejoin"));
 
       cluster.shell.evbuf("cluster stop --dir c").ok();
+      cluster.shell.mark("dumped");
       assertThat(cluster.shell.evbuf("dump c/node0 --out dumped").ok().out()).contains("to 1 file");
       cluster.shell.run("rm", "-r", "c/node0").ok();
       cluster.start();

@@ -61,6 +61,7 @@ class SeveralRunsIT {
       cluster.kill(0);
       assertThat(client.get(1, 0, 2).join()).isEmpty();
 
+      cluster.shell.mark("kept");
       cluster.shell.background("archive --out kept --file-time 1s");
       await().atMost(Shell.PATIENCE).until(() -> client.admin().ledger(1).join().archived() == 1);
       assertThat(statesIn("calib")).containsExactly(0, 0, 5);

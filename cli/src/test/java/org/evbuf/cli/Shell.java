@@ -99,6 +99,13 @@ final class Shell implements AutoCloseable {
         : first;
   }
 
+  /** Makes folders for archives or dumps. */
+  void mark(String... folders) throws IOException, InterruptedException {
+    for (String each : folders) {
+      evbuf("mark-volume --trial " + each).ok();
+    }
+  }
+
   Job background(String line) throws IOException, InterruptedException {
     return start(command(line), new byte[0]);
   }

@@ -55,6 +55,7 @@ class StalledLogIT {
       shell.environment.put("EVBUF_JAVA_OPTS", Shell.QUICK_JVM + " -Devbuf.warmup.seconds=0");
       Process node = stalled(shell, "node --dir n --capacity 128M --listen 127.0.0.1:" + port);
       shell.evbuf("cluster init --replicas 1").ok();
+      shell.mark("files");
       List<Process> services =
           List.of(
               stalled(shell, "gateway --port %d --http-port %d".formatted(port + 1, port + 2)),

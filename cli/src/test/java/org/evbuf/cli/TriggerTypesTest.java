@@ -85,7 +85,8 @@ class TriggerTypesTest {
   void archivedEventsAreReplayedWithTheirTypes(@TempDir Path out) throws Exception {
     evbuf("run keep 7 --from 0 --to 9 --stream all");
     evbuf("run close 7");
-    Archiver archiver = new Archiver(client, ArchiveOptions.of(out).withFileMs(100));
+    Archiver archiver =
+        new Archiver(client, ArchiveOptions.of(Printed.marked(out)).withFileMs(100));
     FutureTask<Archiver.Totals> running = new FutureTask<>(archiver::run);
     new Thread(running).start();
     await().atMost(Duration.ofMinutes(1)).until(() -> archiver.totals().events() == 3);
@@ -99,7 +100,7 @@ class TriggerTypesTest {
   void soAreThoseOfADump(@TempDir Path out, @TempDir Path other) throws IOException {
     Path node = cluster.dataFolder(0);
     stop();
-    assertThat(Printed.by("dump " + node + " --out " + out, "")).endsWith("exit 0");
+    assertThat(Printed.by("dump " + node + " --out " + Printed.marked(out), "")).endsWith("exit 0");
     cluster = LocalCluster.start(other, 1);
     client = EvbufClient.connect(cluster.address(0));
 

@@ -58,6 +58,7 @@ class UpgradeIT {
   void serversGoForwardAndBackUntilTheClusterIsFinalized() throws Exception {
     Path next = NextRelease.build(folder.resolve("next"));
     shell.background("gateway --port " + gatewayPort());
+    shell.mark("archive");
     shell.background("archive --out archive --run 10-99 --file-time 1s");
     try (Load load = new Load(servers.connect(), true)) {
       assertThat(shell.evbuf("cluster upgrade").ok().out()).contains("none finds another");

@@ -24,7 +24,7 @@ final class FeatureRound implements AutoCloseable {
   FeatureRound(Testbed bed, Path dir, long seed) throws IOException {
     this.bed = bed;
     storage = new RemoteStorage(dir.resolve("spool"), dir.resolve("remote"));
-    moved = MovedSpool.in(dir);
+    moved = MovedSpool.in(dir, bed.cluster()::mark);
     archivers = new Archivers(bed.cluster(), storage, moved);
     load = new FeatureLoad(bed.cluster().endpoints(), bed.history(), seed);
   }

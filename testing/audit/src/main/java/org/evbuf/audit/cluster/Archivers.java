@@ -19,6 +19,7 @@ public final class Archivers {
   /** They start and end with the cluster's other processes. */
   public Archivers(Cluster cluster, RemoteStorage storage, MovedSpool moved) {
     this.cluster = cluster;
+    List.of(storage.spool(), storage.folder(), moved.folder()).forEach(cluster::mark);
     for (int i = 0; i < PER_FOLDER; i++) {
       add(
           FeatureLoad.FIRST_SHIPPED_RUN + "-" + (FeatureLoad.FIRST_MOVED_RUN - 1),

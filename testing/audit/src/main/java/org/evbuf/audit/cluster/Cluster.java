@@ -1,6 +1,7 @@
 package org.evbuf.audit.cluster;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -208,6 +209,19 @@ public final class Cluster implements AutoCloseable {
     List<String> flags = new ArrayList<>(SMALL_JVM);
     flags.add("-Xmx512m");
     return new Server(flags, arguments, dir.resolve(name + ".log"));
+  }
+
+  /** Makes a folder for archives. */
+  public void mark(Path folder) {
+    List<String> command = List.of("mark-volume", "--trial", folder.toString());
+    Path log = dir.resolve("mark-volume.log");
+    try {
+      if (new Server(SMALL_JVM, command, log).spawn().onExit().join().exitValue() != 0) {
+        throw new IOException("can't mark " + folder + ": see " + log);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   public void startAll() throws IOException {

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import org.evbuf.archive.ArchiveOptions;
 import org.evbuf.archive.Archiver;
+import org.evbuf.archive.Marking;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Queue;
@@ -34,7 +35,9 @@ public final class ArchiveRate {
       for (int first = 0; first < EVENTS; first += EVENTS_AT_ONCE) {
         putAndKeep(client, run, first);
       }
-      Archiver archiver = new Archiver(client, ArchiveOptions.of(Path.of(arguments[2])));
+      Path out = Path.of(arguments[2]);
+      new Marking(out).forATrial();
+      Archiver archiver = new Archiver(client, ArchiveOptions.of(out));
       FutureTask<Archiver.Totals> archiving = new FutureTask<>(archiver::run);
       long startNs = System.nanoTime();
       new Thread(archiving).start();
