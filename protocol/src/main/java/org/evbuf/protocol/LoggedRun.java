@@ -1,5 +1,7 @@
 package org.evbuf.protocol;
 
+import java.util.List;
+
 /**
  * A run as one group's log has it. A controller that has lost part of its history may know less.
  *
@@ -47,7 +49,9 @@ public record LoggedRun(
     boolean open = record.state() == RunRecord.State.OPEN;
     boolean same =
         open != closed
-            && settings.equals(record.settings())
+            && settings
+                .withEndings(closed ? List.of() : settings.openEndings())
+                .equals(record.withoutClosedEndings().settings())
             && provenance.equals(record.provenance())
             && leavesOut != record.leftOut().isEmpty();
     boolean ignored = revision > record.revision() || (revision == record.revision() && !same);

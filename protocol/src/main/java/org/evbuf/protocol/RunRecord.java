@@ -81,6 +81,13 @@ public record RunRecord(
     return state == State.OPEN ? settings.openEndings() : List.of();
   }
 
+  /** As groups, and releases before {@link Ending#KEPT_FROM_LEVEL}, have it. */
+  public RunRecord withoutClosedEndings() {
+    return settings.endings().isEmpty()
+        ? this
+        : with(settings.withEndings(openEndings()), state, revision, leftOut);
+  }
+
   /** The event at which the run ends or has ended, if it was given one. */
   public Optional<Long> lastEvent() {
     return settings.endingOf(Optional.empty()).filter(Ending::hasLastEvent).map(Ending::lastEvent);

@@ -141,7 +141,7 @@ final class ForgottenRuns {
   }
 
   /** The map's settings stand, since an operator may have given them after the salvage. */
-  private static RunRecord overtaking(RunRecord record, List<LoggedRun> logs) {
+  private RunRecord overtaking(RunRecord record, List<LoggedRun> logs) {
     boolean closes = record.state() == State.OPEN && logs.stream().anyMatch(LoggedRun::closed);
     return withReplayOf(logs, record)
         .with(
@@ -162,17 +162,22 @@ final class ForgottenRuns {
   }
 
   /** No order undoes a close or an ending, so one that a group has was forgotten. */
-  private static RunSettings withClosesOf(List<LoggedRun> logs, RunSettings known) {
+  private RunSettings withClosesOf(List<LoggedRun> logs, RunSettings known) {
     Blocks blocks = known.blocks();
     RunSettings settings = known;
     for (LoggedRun logged : logs) {
       for (Ending ending : logged.settings().endings()) {
-        settings = settings.endingOf(ending.block()).isEmpty() ? settings.ending(ending) : settings;
+        if (settings.endingOf(ending.block()).isEmpty()
+            && ending.block().filter(known.blocks()::isClosed).isEmpty()) {
+          settings = settings.ending(ending);
+        }
       }
       long closed = logged.settings().blocks().closed();
       blocks = closed == 0 ? blocks : blocks.closedThrough(closed - 1);
     }
-    return settings.withBlocks(blocks);
+    return blocks.equals(known.blocks())
+        ? settings
+        : LastEvents.closingBlocks(map, settings, blocks.closed() - 1);
   }
 
   /** No order ends a kept span, so one that a group has was forgotten. */

@@ -3,6 +3,7 @@ package org.evbuf.server.session;
 import java.util.List;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.MapEdit;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Response;
@@ -30,14 +31,16 @@ public final class OlderClients {
     }
   }
 
-  /** These replies hold units that are encoded already. */
-  private static Reply lowered(Reply reply, int level) {
+  /** A map and its edits are encoded already. */
+  static Reply lowered(Reply reply, int level) {
     if (reply instanceof Reply.Map map && Codec.levelOf(map.encoded()[0]) > level) {
       ClusterMap whole = ClusterMap.CODEC.decode(map.encoded());
       return new Reply.Map(
           ClusterMap.CODEC.at(level).encode(whole.withRuns(runsOf(level, whole.runs()))));
     } else if (reply instanceof Reply.MapEdits news) {
       return new Reply.MapEdits(news.edits().stream().map(edit -> lowered(edit, level)).toList());
+    } else if (reply instanceof Reply.Run run) {
+      return new Reply.Run(lowered(run.run(), level));
     }
     return reply;
   }
@@ -52,6 +55,10 @@ public final class OlderClients {
 
   /** A run that needs a higher level costs the client only that run. */
   private static List<RunRecord> runsOf(int level, List<RunRecord> runs) {
-    return runs.stream().filter(RUN.at(level)::canWrite).toList();
+    return runs.stream().filter(RUN.at(level)::canWrite).map(run -> lowered(run, level)).toList();
+  }
+
+  private static RunRecord lowered(RunRecord run, int level) {
+    return level < Ending.KEPT_FROM_LEVEL ? run.withoutClosedEndings() : run;
   }
 }

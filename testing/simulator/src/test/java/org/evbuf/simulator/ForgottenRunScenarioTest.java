@@ -6,6 +6,7 @@ import static org.evbuf.simulator.SalvageScenarioTest.salvageIfStopped;
 import static org.evbuf.simulator.Scenario.RUN;
 import static org.evbuf.simulator.Scenario.bytes;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +17,7 @@ import org.evbuf.client.Admin;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.Judges;
 import org.evbuf.protocol.LoggedRun;
@@ -122,6 +124,26 @@ class ForgottenRunScenarioTest {
     ClusterMap map = scenario.cluster.map();
     assertThat(map.groupListOf(map.run(run).orElseThrow())).hasSize(slots).doesNotHaveDuplicates();
     assertThat(order(admin -> admin.closeRun(run)).answer()).isEqualTo(Answer.OK);
+  }
+
+  @Test
+  void aLaterRunKeepsItsLastEventsAndLeavesTheMapAlone() {
+    salvageAll(crashAndRestart(others.size()));
+    long run = RUN + 1;
+    assertThat(open(run, SETTINGS.withBlockSize(100))).isEqualTo(Answer.OK);
+    scenario.await(scenario.readout.unchecked().put(run, 5, 0, bytes("held")));
+    Ending ofBlock = Ending.ofBlock(0, 17, Duration.ZERO);
+    order(admin -> admin.end(run, ofBlock));
+    scenario.pass(5_000);
+    assertThat(scenario.cluster.map().run(run).orElseThrow().settings().endings())
+        .containsExactly(ofBlock);
+
+    order(admin -> admin.end(run, Ending.ofRun(150, Duration.ZERO)));
+    scenario.pass(5_000);
+    RunRecord closed = scenario.cluster.map().run(run).orElseThrow();
+    assertThat(closed.state()).isEqualTo(RunRecord.State.CLOSED);
+    scenario.pass(5_000);
+    assertThat(scenario.cluster.map().run(run)).contains(closed);
   }
 
   @Test
