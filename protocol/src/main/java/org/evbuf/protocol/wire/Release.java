@@ -1,8 +1,11 @@
 package org.evbuf.protocol.wire;
 
+import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.OptionalInt;
 import java.util.ResourceBundle;
+import java.util.regex.Pattern;
 
 /**
  * A release of evbuf, and the levels that it speaks. A level is one set of layouts, for the wire
@@ -15,6 +18,8 @@ public record Release(String name, int lowestLevel, int highestLevel)
 
   /** What units count as that were stored before there were levels. They are only read. */
   public static final int NO_LEVEL = FIRST_LEVEL - 1;
+
+  private static final Pattern NUMBER = Pattern.compile("[0-9]+");
 
   /** This program's. */
   public static final Release OWN = of(ResourceBundle.getBundle("org.evbuf.protocol.wire.release"));
@@ -50,13 +55,22 @@ public record Release(String name, int lowestLevel, int highestLevel)
     return speaks(level) && other.speaks(level) ? OptionalInt.of(level) : OptionalInt.empty();
   }
 
-  /** By level, and then by name. */
+  /** By level, and then by the numbers in the name, so that 0.17.10 follows 0.17.9. */
   @Override
   public int compareTo(Release other) {
     return Comparator.comparingInt(Release::highestLevel)
+        .thenComparing(Release::numbers, Arrays::compare)
         .thenComparing(Release::name)
         .thenComparingInt(Release::lowestLevel)
         .compare(this, other);
+  }
+
+  private BigInteger[] numbers() {
+    return NUMBER
+        .matcher(name)
+        .results()
+        .map(number -> new BigInteger(number.group()))
+        .toArray(BigInteger[]::new);
   }
 
   /** Such as "0.18.0 (levels 14 to 15)". */

@@ -4,8 +4,10 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.wire.Release;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.maintenance.Checkpointer;
+import org.evbuf.server.peer.Packet;
 import org.evbuf.server.store.LogWriter;
 import org.evbuf.server.store.Store;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +27,7 @@ public final class NodeLevel {
   private int marking;
 
   private int marked;
+  private Packet.@Nullable Sender lastTurnedAway;
 
   /** The node must not speak before the checkpoint of its start is durable. */
   public NodeLevel(Store store, MapMachine cachedMap, Checkpointer checkpointer) {
@@ -45,11 +48,38 @@ public final class NodeLevel {
     reach(map.level());
   }
 
+  /** Whether the node may take the packet. Only a member of its cluster can raise its level. */
+  public boolean admits(Packet packet) {
+    if (packet.level() <= store.log().level()) {
+      return true;
+    } else if (isFromMember(packet)) {
+      return reach(packet.level());
+    } else if (!packet.from().equals(lastTurnedAway)) {
+      lastTurnedAway = packet.from();
+      LOG.warn(
+          "Ignoring {}, which is no member and writes level {}. This node runs {}, and writes {}",
+          packet.from().address(),
+          packet.level(),
+          Release.OWN,
+          store.log().level());
+    }
+    return false;
+  }
+
+  /** A node that has yet to join goes by any that has. */
+  private boolean isFromMember(Packet packet) {
+    ClusterMap map = cachedMap.map();
+    return map.clusterId() == 0
+        ? packet.clusterId() != 0
+        : packet.clusterId() == map.clusterId()
+            && map.node(packet.from().id()).filter(node -> !node.retired()).isPresent();
+  }
+
   /**
-   * Goes over to a level that the map or a peer has, and says whether it has. A node that missed
+   * Goes over to a level that the map or a member has, and says whether it has. A node that missed
    * the order to mark its file does that first, and must take nothing of that level until then.
    */
-  public boolean reach(int level) {
+  private boolean reach(int level) {
     if (level > marked) {
       mark(level);
       return false;

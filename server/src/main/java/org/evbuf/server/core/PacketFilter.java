@@ -76,7 +76,7 @@ final class PacketFilter {
     long from = packet.from().id();
     long clusterId = cachedMap.map().clusterId();
     boolean foreign = clusterId != 0 && packet.clusterId() != 0 && packet.clusterId() != clusterId;
-    if (excluded || foreign || !level.reach(packet.level())) {
+    if (excluded || foreign || !level.admits(packet)) {
       return;
     }
     if (from == self.id()) {
