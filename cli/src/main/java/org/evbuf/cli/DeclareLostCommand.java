@@ -2,9 +2,7 @@ package org.evbuf.cli;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import org.evbuf.client.Admin;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
@@ -18,7 +16,6 @@ import picocli.CommandLine.Parameters;
     name = "declare-lost",
     description = "Declare dead nodes lost for good, which ends every wait for them at once.")
 final class DeclareLostCommand extends ClientCommand {
-  private static final long ANSWER_MS = 1_000;
 
   @Parameters(
       paramLabel = "NODE",
@@ -72,23 +69,6 @@ final class DeclareLostCommand extends ClientCommand {
   }
 
   private void declare(Admin admin, List<ClusterMap.Node> nodes) {
-    // However long a node takes to find a new controller, it can speak for itself.
-    List<CompletableFuture<Boolean>> running =
-        nodes.stream()
-            .map(
-                node ->
-                    admin
-                        .describe(node.address())
-                        .handle((report, failure) -> failure == null && report.id() == node.id())
-                        .completeOnTimeout(false, ANSWER_MS, TimeUnit.MILLISECONDS))
-            .toList();
-    for (int i = 0; i < nodes.size(); i++) {
-      if (running.get(i).join() && !nodes.get(i).lost()) {
-        throw new EvbufException(
-            Answer.INVALID,
-            nodes.get(i).address() + " still reports. Drain it instead, or stop it");
-      }
-    }
     List<Long> ids = nodes.stream().map(ClusterMap.Node::id).toList();
     try {
       admin.declareLost(ids).join();

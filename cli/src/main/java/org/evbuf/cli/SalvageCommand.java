@@ -178,6 +178,7 @@ final class SalvageCommand extends ClientCommand {
       Thread.sleep(JUST_STOPPED_MS);
       survey = admin.survey().join();
     }
+    survey.requireNoRefusals();
     if (!survey.unreached().isEmpty()) {
       throw new Failure(
           "other nodes hear %s, which doesn't answer here, so nothing was done. Salvage from where it can be reached, or stop it"

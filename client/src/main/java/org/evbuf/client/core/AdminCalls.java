@@ -237,6 +237,9 @@ final class AdminCalls implements Admin {
     long answerByMs = Math.min(deadlineMs, context.nowMs() + leastAnswerMs());
     return askController(SingleCall.query(new Request.TryCommit(), answerByMs, reply -> reply))
         .handle((done, failure) -> failure == null)
+        .thenCombine(
+            absences.requireGone(known, request.nodes(), shareOf(deadlineMs)),
+            (answers, gone) -> answers)
         .thenCompose(
             answers ->
                 answers || context.nowMs() >= deadlineMs
@@ -463,6 +466,7 @@ final class AdminCalls implements Admin {
 
   private CompletableFuture<List<Gap>> salvage(
       String address, int group, List<Long> voteless, NodeSurvey survey, long deadlineMs) {
+    survey.requireNoRefusals();
     CompletableFuture<Request.Order> order =
         group == ClusterMap.CONTROLLER
             ? newestMap(address, survey, deadlineMs)
@@ -647,19 +651,19 @@ final class AdminCalls implements Admin {
 
   private CompletableFuture<NodeSurvey> search(ClusterMap map, LongSupplier deadlineMs) {
     return NodeSearch.run(
-        map, context.options.seeds(), address -> answerAt(address, deadlineMs.getAsLong()));
+        map, context.options.seeds(), address -> presenceAt(address, map, deadlineMs.getAsLong()));
   }
 
-  /** Nothing if the node is gone. One that denies us is not, nor one that had no time to answer. */
-  private CompletableFuture<Optional<Reply.Description>> answerAt(String address, long deadlineMs) {
+  /** One that had no time to answer is not gone. */
+  private CompletableFuture<Presence> presenceAt(String address, ClusterMap map, long deadlineMs) {
     boolean hurried = deadlineMs - context.nowMs() < leastAnswerMs();
-    return describe(address, deadlineMs)
-        .thenApply(Optional::of)
-        .exceptionallyCompose(
-            failure ->
-                EvbufException.of(failure).answer().refusesClient()
-                        || (hurried && context.nowMs() >= deadlineMs)
-                    ? CompletableFuture.failedFuture(failure)
-                    : CompletableFuture.completedFuture(Optional.empty()));
+    return Presence.at(address, map.clusterId(), context, connections, deadlineMs)
+        .thenApply(
+            presence -> {
+              if (presence instanceof Presence.Gone && hurried && context.nowMs() >= deadlineMs) {
+                throw new EvbufException(Answer.NO_MAJORITY, address + " had no time to answer");
+              }
+              return presence;
+            });
   }
 }

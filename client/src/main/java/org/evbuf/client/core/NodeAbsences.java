@@ -49,6 +49,30 @@ final class NodeAbsences {
     this.router = router;
   }
 
+  /** The controller hears no node that is starting, cut off from it, or of another release. */
+  CompletableFuture<List<Void>> requireGone(ClusterMap map, List<Long> nodes, long deadlineMs) {
+    return Futures.all(
+        nodes.stream()
+            .flatMap(id -> map.node(id).stream())
+            .filter(node -> !node.lost())
+            .map(
+                node ->
+                    Presence.at(node.address(), map.clusterId(), context, connections, deadlineMs)
+                        .thenAccept(presence -> requireGone(node, presence))));
+  }
+
+  private static void requireGone(ClusterMap.Node node, Presence presence) {
+    if (presence instanceof Presence.Refusing refusing) {
+      throw new EvbufException(
+          Answer.INVALID,
+          "a node that answers is not lost. Stop it first (%s)".formatted(refusing.words()));
+    } else if (presence instanceof Presence.Described found
+        && found.description().report().id() == node.id()) {
+      throw new EvbufException(
+          Answer.INVALID, node.address() + " still reports. Drain it instead, or stop it");
+    }
+  }
+
   /**
    * Has a silent controller stop waiting for the nodes, so that it can put their loss in the map.
    */

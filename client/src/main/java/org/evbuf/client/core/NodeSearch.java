@@ -4,8 +4,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -23,19 +23,17 @@ final class NodeSearch {
   private static final long RUNNING_MS = 2_000;
 
   private final ClusterMap map;
-  private final Function<String, CompletableFuture<Optional<Reply.Description>>> describe;
+  private final Function<String, CompletableFuture<Presence>> describe;
   private final Set<String> asked = new HashSet<>();
+  private final Set<String> refusals = new TreeSet<>();
 
-  private NodeSearch(
-      ClusterMap map, Function<String, CompletableFuture<Optional<Reply.Description>>> describe) {
+  private NodeSearch(ClusterMap map, Function<String, CompletableFuture<Presence>> describe) {
     this.map = map;
     this.describe = describe;
   }
 
   static CompletableFuture<NodeSurvey> run(
-      ClusterMap map,
-      List<String> seeds,
-      Function<String, CompletableFuture<Optional<Reply.Description>>> describe) {
+      ClusterMap map, List<String> seeds, Function<String, CompletableFuture<Presence>> describe) {
     Stream<String> mapped =
         map.nodes().stream().filter(node -> !node.retired()).map(ClusterMap.Node::address);
     NodeSearch search = new NodeSearch(map, describe);
@@ -50,12 +48,17 @@ final class NodeSearch {
   }
 
   /** Asks those whom a node has heard at once, as a silent one may take all the time there is. */
-  private CompletableFuture<List<Reply.Description>> follow(Optional<Reply.Description> answer) {
-    if (answer.isEmpty() || answer.get().report().clusterId() != map.clusterId()) {
+  private CompletableFuture<List<Reply.Description>> follow(Presence presence) {
+    if (presence instanceof Presence.Refusing refusing) {
+      refusals.add(refusing.words());
+    }
+    if (!(presence instanceof Presence.Described node)
+        || node.description().report().clusterId() != map.clusterId()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    return ask(answer.get().contacts().stream().map(Reply.Contact::address))
-        .thenApply(others -> Stream.concat(answer.stream(), others.stream()).toList());
+    return ask(node.description().contacts().stream().map(Reply.Contact::address))
+        .thenApply(
+            others -> Stream.concat(Stream.of(node.description()), others.stream()).toList());
   }
 
   private NodeSurvey result(List<Reply.Description> answers) {
@@ -70,6 +73,7 @@ final class NodeSearch {
             .filter(contact -> contact.silentMs() < RUNNING_MS)
             .map(Reply.Contact::address)
             .distinct()
-            .toList());
+            .toList(),
+        List.copyOf(refusals));
   }
 }

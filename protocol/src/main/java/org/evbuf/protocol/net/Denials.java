@@ -10,6 +10,9 @@ import org.evbuf.protocol.ClusterMap;
  * read. Nothing proves it.
  */
 public final class Denials {
+  /** Why a node takes no more links. It refuses no client for good. */
+  public static final String CROWDED = "too many clients are connected to the node";
+
   private static final String IN_NONE = "; the node is in no cluster";
   private static final String IN = "; the node is in cluster ";
   private static final Pattern NAMED = Pattern.compile(IN + "(\\p{XDigit}{16})");
@@ -29,9 +32,12 @@ public final class Denials {
 
   /** Whether the node names another cluster than this one, or doesn't say. */
   public static boolean mayBeFromAnother(long clusterId, String reason) {
+    return isFromAnother(clusterId, reason) || !(reason.contains(IN) || reason.contains(IN_NONE));
+  }
+
+  /** Whether the node names another cluster than this one. */
+  public static boolean isFromAnother(long clusterId, String reason) {
     Matcher named = NAMED.matcher(reason);
-    return named.find()
-        ? !named.group(1).equals(ClusterMap.nameOf(clusterId))
-        : !reason.contains(IN_NONE);
+    return named.find() && !named.group(1).equals(ClusterMap.nameOf(clusterId));
   }
 }

@@ -51,8 +51,6 @@ final class Handshake {
   /** How a node from before levels begins to refuse another version. */
   private static final String FORMER_MISMATCH = "the node speaks protocol version ";
 
-  private static final String CROWDED = "too many clients are connected to the node";
-
   /** What a handshake asks of its link. */
   interface Effects {
     void send(Message message);
@@ -218,7 +216,7 @@ final class Handshake {
       other = mismatch.node;
       effects.fail(Link.Ending.MISMATCHED, Denials.naming(mismatch.clusterId, mismatch()));
     } else if (dialler && message instanceof Crowded) {
-      effects.fail(Link.Ending.UNREACHABLE, CROWDED);
+      effects.fail(Link.Ending.UNREACHABLE, Denials.CROWDED);
     } else if (Hello.class.equals(expected) && message instanceof HelloFor deputy) {
       client = deputy.client;
       onHello(deputy.hello);
@@ -325,7 +323,7 @@ final class Handshake {
     expected = null;
     if (!effects.admit(role())) {
       effects.send(new Crowded());
-      effects.fail(Link.Ending.UNREACHABLE, CROWDED);
+      effects.fail(Link.Ending.UNREACHABLE, Denials.CROWDED);
     } else if (otherIsOutdated()) {
       effects.send(new FormerWelcome());
       leaveTlsIfUnwanted();

@@ -25,6 +25,8 @@ final class OutdatedClients implements Link.Listener {
   @Tag(3)
   record Busy(Answer ifItLasts, String message) implements Reply {}
 
+  private static final int DESCRIBE_TAG = 3;
+
   private final String mismatch;
   private final LongSupplier clusterId;
 
@@ -46,9 +48,21 @@ final class OutdatedClients implements Link.Listener {
     Reply reply =
         meant != 0 && own != 0 && meant != own
             ? new Refused(Answer.WRONG_CLUSTER, Denials.naming(own, mismatch))
-            : new Busy(Answer.NO_MAJORITY, mismatch);
+            : isSurvey(call)
+                ? new Refused(Answer.DENIED, mismatch)
+                : new Busy(Answer.NO_MAJORITY, mismatch);
     link.send(CODEC, new Response(id, reply));
     link.flush();
+  }
+
+  /** Its salvage would take a node for gone that only said to try again. */
+  private static boolean isSurvey(ByteBuf rest) {
+    // The lineage and the address that was dialled, and then a request without fields.
+    int lengthAt = rest.readerIndex() + Long.BYTES;
+    int addressBytes = rest.writerIndex() - lengthAt - Integer.BYTES - 1;
+    return addressBytes >= 0
+        && rest.getInt(lengthAt) == addressBytes
+        && rest.getByte(rest.writerIndex() - 1) == DESCRIBE_TAG;
   }
 
   @Override

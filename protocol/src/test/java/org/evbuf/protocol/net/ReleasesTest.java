@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.net.Link.Ending;
 import org.evbuf.protocol.wire.Codec;
@@ -63,6 +65,15 @@ class ReleasesTest {
     dialler.shakeHandsWith(node);
     assertThat(dialler.level).isEqualTo(node.level);
     return dialler.level;
+  }
+
+  @Test
+  void releasesOfOneLevelAreOrderedByTheirNumbers() {
+    assertThat(
+            Stream.of("0.9.12", "0.17", "0.17.9", "0.17.10", "0.100.0", "1.0.0", "10.0.0")
+                .map(name -> new Release(name, 14, 15))
+                .toList())
+        .isSorted();
   }
 
   @Test
@@ -127,6 +138,13 @@ class ReleasesTest {
 
         byte[] refused = exchange(socket, "%016x%016x".formatted(2, 9));
         assertThat(HexFormat.of().formatHex(refused)).startsWith("0000000000000002" + "02" + "0d");
+
+        byte[] denied = exchange(socket, "%016x%016x%016x%08x6103".formatted(3, 8, 0, 1));
+        assertThat(OutdatedClients.CODEC.decode(denied).reply())
+            .as("the survey of a salvage")
+            .isInstanceOfSatisfying(
+                OutdatedClients.Refused.class,
+                refusal -> assertThat(refusal.answer()).isEqualTo(Answer.DENIED));
       }
       assertThat(node.frames).isEmpty();
     }

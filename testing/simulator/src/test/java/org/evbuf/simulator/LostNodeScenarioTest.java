@@ -12,6 +12,7 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.world.Host;
 import org.junit.jupiter.api.Test;
 
 /** An operator declares a dead node lost for good. */
@@ -55,6 +56,21 @@ class LostNodeScenarioTest {
 
     restart(other);
     scenario.save(1);
+  }
+
+  @Test
+  void aNodeThatOnlyItsPeersHaveLostIsNotDeclaredLost() {
+    Scenario scenario = withOneEvent(3);
+    SimNode cutOff = scenario.ownerOf(0);
+    List<Host> nodes = scenario.cluster.nodes().stream().map(SimNode::host).toList();
+    scenario
+        .simulation
+        .network()
+        .cut(
+            (from, to) ->
+                nodes.containsAll(List.of(from, to)) && List.of(from, to).contains(cutOff.host()));
+    scenario.pass(15_000);
+    assertThat(declareLost(scenario, cutOff)).isEqualTo(Answer.INVALID);
   }
 
   static Scenario withFiveReplicas() {

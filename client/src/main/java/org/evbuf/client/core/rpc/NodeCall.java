@@ -10,10 +10,13 @@ public final class NodeCall implements NodeConnection.Handler, DeadlineTimer.Tas
   private final ClientContext context;
   private final NodeConnection connection;
   private final SingleCall<?> call;
+  private final Runnable onAnyReply;
   private long id;
   private boolean inFlight;
 
-  private NodeCall(ClientContext context, NodeConnection connection, SingleCall<?> call) {
+  private NodeCall(
+      ClientContext context, NodeConnection connection, SingleCall<?> call, Runnable onAnyReply) {
+    this.onAnyReply = onAnyReply;
     this.context = context;
     this.connection = connection;
     this.call = call;
@@ -21,7 +24,13 @@ public final class NodeCall implements NodeConnection.Handler, DeadlineTimer.Tas
 
   public static <T> CompletableFuture<T> start(
       ClientContext context, NodeConnection connection, SingleCall<T> call) {
-    NodeCall sender = new NodeCall(context, connection, call);
+    return start(context, connection, call, () -> {});
+  }
+
+  /** {@code onAnyReply} also hears those that only say to come again. */
+  public static <T> CompletableFuture<T> start(
+      ClientContext context, NodeConnection connection, SingleCall<T> call, Runnable onAnyReply) {
+    NodeCall sender = new NodeCall(context, connection, call, onAnyReply);
     context.deadlines.add(sender);
     sender.send();
     return call.result;
@@ -29,6 +38,7 @@ public final class NodeCall implements NodeConnection.Handler, DeadlineTimer.Tas
 
   @Override
   public void onReply(Reply reply) {
+    onAnyReply.run();
     if (!call.onReply(reply)) {
       context.loop.schedule(call.nextBackoffMs(), this::send);
     }
