@@ -177,6 +177,9 @@ public final class AdminCommands {
     if (!settings.blocks().exist() && settings.blocks().closed() != 0) {
       return invalid("a run without a block size can have no closed blocks");
     }
+    if (!settings.stages().holdsOnlyItsOwn()) {
+      return invalid("a run can hold only the stages that it has");
+    }
     int names = description.names().size();
     if (names != 0 && names != settings.subdetectors()) {
       return invalid(

@@ -3,6 +3,7 @@ package org.evbuf.server.request;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -46,10 +47,20 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClaimHandler {
 
-  private record Wanted(Queue queue, Optional<Runs> runs) {}
+  private record Wanted(Queue queue, Optional<Runs> runs) {
+    /** Roughly in KiB of heap. */
+    int weight() {
+      return runs.map(
+              its -> 1 + (its.streams().size() + its.shunned().size() + its.types().size()) / 8)
+          .orElse(1);
+    }
+  }
 
   /** What the farm wants. Archivers are few, so each watches every node and needs no referrals. */
   private static final Wanted ANY_READY = new Wanted(Queue.READY, Optional.empty());
+
+  /** Each kind of watch is looked at in every turn. Past this weight, the oldest are answered. */
+  private static final int MOST_WEIGHT = 8192;
 
   final Referrals referrals;
   final SoleFailures soleFailures;
@@ -65,6 +76,8 @@ public final class ClaimHandler {
   private final Map<Wanted, Watchers> watchers = new LinkedHashMap<>();
 
   private final Map<Wanted, ClaimOrder> orders = new LinkedHashMap<>();
+
+  private int watchedWeight;
 
   public ClaimHandler(
       LongSupplier clockMs,
@@ -87,7 +100,24 @@ public final class ClaimHandler {
   }
 
   private Watchers watchersOf(Wanted wanted) {
-    return watchers.computeIfAbsent(wanted, first -> new Watchers());
+    Watchers waiting = watchers.get(wanted);
+    if (waiting == null) {
+      watchedWeight += wanted.weight();
+      while (watchedWeight > MOST_WEIGHT) {
+        endOldestKind();
+      }
+      waiting = new Watchers();
+      watchers.put(wanted, waiting);
+    }
+    return waiting;
+  }
+
+  private void endOldestKind() {
+    Wanted oldest =
+        watchers.keySet().stream().filter(each -> each.runs.isPresent()).findFirst().orElseThrow();
+    Objects.requireNonNull(watchers.remove(oldest)).expire(Long.MAX_VALUE, () -> offer(oldest));
+    orders.remove(oldest);
+    watchedWeight -= oldest.weight();
   }
 
   private ClaimOrder orderOf(Wanted wanted) {
@@ -269,6 +299,7 @@ public final class ClaimHandler {
                     && !entry.getValue().anyParked()
                     && entry.getValue().others() == 0);
     orders.keySet().retainAll(watchers.keySet());
+    watchedWeight = watchers.keySet().stream().mapToInt(Wanted::weight).sum();
   }
 
   /** Asks the neighbours for workers if this node is behind, and refers an idle worker to them. */

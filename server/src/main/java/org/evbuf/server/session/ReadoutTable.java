@@ -51,18 +51,20 @@ public final class ReadoutTable {
   private Consumer<Reply> track(
       long run, byte[] table, List<Sender> senders, Events events, Consumer<Reply> caller) {
     FragmentTable rows = new FragmentTable(table);
-    ReadoutMeter[] heard = new ReadoutMeter[senders.size()];
     long nowMs = clockMs.getAsLong();
-    for (int i = 0, first = 0; i < heard.length; first += senders.get(i++).rows()) {
-      heard[i] = meterOf(new Key(run, senders.get(i).name()), nowMs);
-      heard[i].onArrival(
-          rows, first, senders.get(i).rows(), events.waitedMs(run, rows, first), nowMs);
+    for (int i = 0, first = 0; i < senders.size(); first += senders.get(i++).rows()) {
+      meterOf(new Key(run, senders.get(i).name()), nowMs)
+          .onArrival(rows, first, senders.get(i).rows(), events.waitedMs(run, rows, first), nowMs);
     }
     return reply -> {
       if (reply instanceof Reply.Answers answers) {
         long answeredMs = clockMs.getAsLong();
-        for (int i = 0, first = 0; i < heard.length; first += senders.get(i++).rows()) {
-          heard[i].onAnswer(rows, first, senders.get(i).rows(), answers.codes(), answeredMs);
+        for (int i = 0, first = 0; i < senders.size(); first += senders.get(i++).rows()) {
+          // Looked up again, or waiting calls would keep any number of forgotten meters alive.
+          ReadoutMeter meter = meters.get(new Key(run, senders.get(i).name()));
+          if (meter != null) {
+            meter.onAnswer(rows, first, senders.get(i).rows(), answers.codes(), answeredMs);
+          }
         }
       }
       caller.accept(reply);
