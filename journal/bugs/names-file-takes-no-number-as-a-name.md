@@ -1,10 +1,8 @@
 # A names file is refused if a subdetector's name is a number
 
-Status: open
+Status: fixed
 
 Harm: stall
-
-Meanwhile: put a letter in the name.
 
 **Found by** a tester of 0.17.0, a model.
 
@@ -12,4 +10,6 @@ Meanwhile: put a letter in the name.
 
 **Cause.** The reader tells a name from its number by its not being one, even where headings say which is which.
 
-**Test.** `NamesFileTest.aNameUnderItsHeadingMayBeANumber`, which is expected to fail.
+**Fix.** Headings now decide the columns, as part of [one reading for the whole file](names-file-is-misread.md).
+
+**Test.** `NamesFileTest.aNameUnderItsHeadingMayBeANumber`.

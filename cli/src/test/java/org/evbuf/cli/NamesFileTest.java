@@ -16,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NamesFileTest {
   @TempDir Path folder;
@@ -30,6 +29,15 @@ class NamesFileTest {
         "\"id\",\"name\"\r\"0\", \"ecal\"\r\"1\",\"µ end cap\"\r",
         "# A comment, with 1 number\n00 ecal\n01   µ end cap  \n",
         "crate,Name,note,ID\n7,ecal,,0\n7,µ end cap,new,1\n",
+        "id , name\n0  , ecal\n1  , µ end cap\n",
+        "0 ; ecal\n1 ; µ end cap\n",
+        "id | name | crate\n0  | ecal      | 7\n1  | µ end cap | 8\n",
+        "id name\n0 ecal\n1 \"µ end cap\"\n",
+        "  0   \"ecal\"\n  1   \"µ end cap\"  \n",
+        "2 subdetectors\nid,name\n0,ecal\n1,µ end cap\n",
+        "Total,2\n\nid,name\n0,ecal\n1,µ end cap\n",
+        "2031 set-up\necal,0\nµ end cap,1\n",
+        "0\t\tecal\n1\tµ end cap\n",
         "0: ecal\n0x1 = µ end cap\n",
         ",name,id,\n,ecal,0.0,\n,µ end cap,1.0,\n"
       })
@@ -38,7 +46,6 @@ class NamesFileTest {
   }
 
   @Test
-  @ExpectedToFail("journal/bugs/names-file-takes-no-number-as-a-name.md")
   void aNameUnderItsHeadingMayBeANumber() throws IOException {
     assertThat(read("name,id\n1,0\n0,1\n".getBytes(UTF_8))).containsExactly("1", "0");
   }
@@ -69,11 +76,30 @@ class NamesFileTest {
         "0,ecal/1, > line 2 must have",
         "id name crate/0 a c1/1 b c2 > separate more than two columns",
         "0,ecal/hcal > line 2 must have",
+        "2 subdetectors/0,ecal/1,hcal > line 1 may be a title",
+        "2 sous-détecteurs/0 ecal/1 hcal > line 1 may be a title",
+        "id,name/2 muon/0,ecal/1,hcal > line 2 may be a title",
+        "id,name/0,ecal/1,hcal/Total,2 > line 4 must have",
+        "0,ecal/1,hcal/Gesamt,2 > line 3 must have",
+        "id,name,crate/0,ecal,A/1,hcal,B/Total,2, > line 4 must have",
+        "ecal,0/hcal,1/Total,2 > line 3 may be a title, a total",
+        "0 ecal/1 hcal/2 subdetectors > line 3 may be a title, a total",
+        "0,ecal/1;hcal/2,muon > line 2 must have",
+        "0 ecal  # inner/1 hcal > line 1 has a stray",
+        "0,'ecal'/1,'hcal' > line 1 has a stray",
+        "id name crate/0 ecal 12 > line 1 heads a third column",
+        "id,name/0,ecal, barrel > line 2 must have",
         "0,7,ecal/1,7,hcal > line 1 must have"
       })
   void whatCouldBeMisreadIsRefusedWithItsCause(String lines, String cause) {
     assertThatThrownBy(() -> read(lines.replace('/', '\n').getBytes(UTF_8)))
         .hasMessageContaining(cause);
+  }
+
+  @Test
+  void aCommentMayHeadAThirdColumn() {
+    assertThatThrownBy(() -> read("# id name crate\n0 ecal 12".getBytes(UTF_8)))
+        .hasMessageContaining("line 1 heads a third column");
   }
 
   private List<String> read(byte[] bytes) throws IOException {
