@@ -11,8 +11,11 @@ import java.util.regex.Pattern;
  * A release of evbuf, and the levels that it speaks. A level is one set of layouts, for the wire
  * and the disk, and of rules for applying entries. All releases read this record, so it is fixed.
  */
-public record Release(String name, int lowestLevel, int highestLevel)
+public record Release(
+    @AtMost(Release.MAX_NAME_CHARS) String name, int lowestLevel, int highestLevel)
     implements Comparable<Release> {
+  static final int MAX_NAME_CHARS = 40;
+
   /** Levels go on from the disk formats, of which 13 was the last. */
   public static final int FIRST_LEVEL = 14;
 
@@ -29,7 +32,7 @@ public record Release(String name, int lowestLevel, int highestLevel)
 
   /** A name may come from a stranger, and ends up in logs. */
   public Release {
-    if (name.length() > 40 || !name.chars().allMatch(c -> c >= ' ' && c <= '~')) {
+    if (name.length() > MAX_NAME_CHARS || !name.chars().allMatch(c -> c >= ' ' && c <= '~')) {
       throw new IllegalArgumentException("that is no name of a release");
     }
     if (lowestLevel > highestLevel) {
