@@ -65,7 +65,7 @@ So a folder passes only if it has a marker, and fstab and the lists are gone. `V
 | May the marker lie further up? | Anywhere in the mount: [a file server's disk may lie between](../bugs/advised-marker-lies-above-the-volume.md) | Only above a run's or stream's folder |
 | How is a copy told from the original? | The path: a container has another. The inode alone: FUSE renumbers at each mount. The change time alone: `chown` sets it | The inode or the change time, and on a local disk also the path within its file system |
 | How is a stream's own volume missed? | Its marker alone: the folder beneath has none, like any plain one | The marked folder above has a register of its volumes, with their markers' ids |
-| And one that was never mounted? | A marker in every stream's folder: it gets in the way of every `rmdir` and listing | The register also has the folders that evbuf made. Any other that is empty may be a mount point |
+| And one that was never mounted? | A marker in every stream's folder: it gets in the way of every `rmdir` and listing | The register also has the folders that evbuf made. Any other without an archive's files may be a mount point |
 | What of an earlier archive at the same path? | An id in every command line: sure, but in each of `--out`, `--move-to` and a replay's paths, and whoever types one copies it from the folder in sight. The cluster remembers it: a mover and a dump have none | Marking takes its marker away, looking beneath the mounts from a namespace of its own. A running process never goes back to an older marker. [One case is left](../bugs/marked-volume-covers-a-marked-folder.md) |
 
 A file is renamed and synced through descriptors that lead down from the marked folder, whose marker is read through the same one. That replaced the open file that pinned a mount's id, and [ended the missed sync](../bugs/covered-volume-misses-a-sync.md).

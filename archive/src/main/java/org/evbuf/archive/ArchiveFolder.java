@@ -186,7 +186,7 @@ final class ArchiveFolder {
   /** Returns once the root's disk has taken a write. */
   void probe() throws IOException {
     Path partial = newPartial(rootsPartials());
-    try (OpenFolder open = OpenFolder.at(root)) {
+    try (OpenFolder open = OpenFolder.at(partial.resolveSibling("").resolveSibling(""))) {
       write(draft -> draft.write(0), partial, Access.OWNER);
       sync.force(open);
     } finally {

@@ -137,12 +137,7 @@ record ArchiveListing(
 
     @Override
     public FileVisitResult postVisitDirectory(Path folder, IOException failure) {
-      if (failure != null) {
-        return visitFileFailed(folder, failure);
-      }
-      // Its volume may have gone meanwhile.
-      check(folder);
-      return FileVisitResult.CONTINUE;
+      return failure == null ? FileVisitResult.CONTINUE : visitFileFailed(folder, failure);
     }
   }
 }

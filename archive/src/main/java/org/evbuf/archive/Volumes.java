@@ -3,6 +3,7 @@ package org.evbuf.archive;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 
 import java.io.IOException;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -180,12 +181,12 @@ public final class Volumes {
       return new Place(folder, above.top, above.marker);
     }
 
-    /** A folder is noted before it is made, so an empty one without a note is someone else's. */
+    /** A folder is noted before it is made, so a bare one without a note is someone else's. */
     private void admit(FolderRegister register, Path folder) throws IOException {
-      if (isEmptyFolder(folder)) {
+      if (Files.isDirectory(folder) && isBare(folder)) {
         if (!register.isPlain(folder)) {
           throw new IOException(
-              "%s is empty and evbuf didn't make it, so its volume may not be mounted. If it is a plain folder, remove it or mark it. %s"
+              "%s has no archive's files and evbuf didn't make it, so its volume may not be mounted. If it is a plain folder, remove it or mark it. %s"
                   .formatted(folder, advice(folder)));
         }
       } else if (writes || Files.exists(folder)) {
@@ -206,12 +207,21 @@ public final class Volumes {
     }
   }
 
-  private static boolean isEmptyFolder(Path folder) throws IOException {
-    if (!Files.isDirectory(folder)) {
-      return false;
-    }
+  /** As a mount point is, which may have other mount points, or a note that says what it is. */
+  private static boolean isBare(Path folder) throws IOException {
     try (DirectoryStream<Path> entries = Files.newDirectoryStream(folder)) {
-      return !entries.iterator().hasNext();
+      for (Path entry : entries) {
+        if (Files.isSymbolicLink(entry)
+            || entry.endsWith(VolumeMarker.FOLDER)
+            || Leaving.nameOf(entry).endsWith(".h5")
+            || Manifest.isAt(entry)
+            || (Files.isDirectory(entry) && Files.isReadable(entry) && !isBare(entry))) {
+          return false;
+        }
+      }
+      return true;
+    } catch (DirectoryIteratorException failure) {
+      throw failure.getCause();
     }
   }
 

@@ -127,12 +127,13 @@ class MarkingTest {
   @Test
   void anOlderArchivesFoldersAreRegisteredOrReported() throws IOException {
     mounts.mount(point, DISK);
-    Path file = Files.createFile(Files.createDirectories(kept.resolve("run-7/jets")).resolve("a"));
+    Path file =
+        Files.createFile(Files.createDirectories(kept.resolve("run-7/jets")).resolve("a.h5"));
     Files.createDirectories(kept.resolve("run-7/muons"));
     mounts.mount(kept.resolve("run-8"), "/ xfs /dev/sdc");
     assertThat(mark("").refusals())
         .satisfiesExactly(
-            first -> assertThat(first).contains("run-7/muons is empty"),
+            first -> assertThat(first).contains("run-7/muons has no archive's files"),
             second -> assertThat(second).contains("run-8 has no marker"));
     Files.delete(file);
     assertThat(mounts.volumes(kept).require(file.getParent()).top()).isEqualTo(kept);

@@ -210,10 +210,19 @@ class VolumesTest {
 
   @Test
   void soDoesOneThatWasNeverMounted() throws IOException {
-    Files.createDirectories(muons);
+    start(kept).store(Events.batch("jets"));
+    Files.createDirectory(muons);
     assertOnlyMuonsAreRefused("may not be mounted");
     mark(muons);
     assertThat(storeIn(start(kept))).isNotEmptyFile();
+  }
+
+  @Test
+  void aNewRunsMountPointMayHoldANoteAndOtherMountPoints() throws IOException {
+    Files.createDirectories(kept.resolve("run-7/jets"));
+    Files.createFile(kept.resolve("run-7/NOT_MOUNTED"));
+    assertThatThrownBy(() -> storeIn(start(kept))).hasMessageContaining("may not be mounted");
+    assertThat(muons).doesNotExist();
   }
 
   @Test
