@@ -252,7 +252,7 @@ final class ArchiveFolder {
       Path partial, OpenFolder top, Volumes.Place place, Path name, Runnable onAppeared)
       throws IOException {
     Path folder = place.folder();
-    place.marker().requireIn(top);
+    place.requireIn(top);
     try {
       Files.createDirectories(folder, accessIn(folder).ofFolder());
       OpenFolder own = top.open(folder);
@@ -273,7 +273,7 @@ final class ArchiveFolder {
     }
     sync.force(top);
     // A file server may find even open folders by their paths.
-    place.marker().requireIn(top);
+    place.requireIn(top);
   }
 
   private static PartialFailure failureOf(Path folder, IOException cause) {

@@ -9,10 +9,12 @@ import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.SecureDirectoryStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -63,9 +65,12 @@ final class OpenFolder implements Closeable {
     return below;
   }
 
-  byte[] read(Path relative) throws IOException {
+  /** Nothing if there is no such file. */
+  Optional<byte[]> read(Path relative) throws IOException {
     try (InputStream in = Channels.newInputStream(entries.newByteChannel(relative, Set.of(READ)))) {
-      return in.readAllBytes();
+      return Optional.of(in.readAllBytes());
+    } catch (NoSuchFileException absent) {
+      return Optional.empty();
     }
   }
 

@@ -100,16 +100,7 @@ record VolumeMarker(String id, long madeMs, String path, String place, long inod
         && (place.isEmpty() || now.isEmpty() || place.equals(now));
   }
 
-  /** Fails unless that is the folder in which this was found. */
-  void requireIn(OpenFolder folder) throws IOException {
-    try {
-      if (parse(folder.read(FILE)).equals(Optional.of(this))) {
-        return;
-      }
-    } catch (NoSuchFileException absent) {
-      // Reported as for another marker.
-    }
-    throw new IOException(
-        "the volume of %s was not mounted all the while".formatted(folder.path()));
+  boolean liesIn(OpenFolder folder) throws IOException {
+    return parse(folder.read(FILE).orElse(new byte[0])).equals(Optional.of(this));
   }
 }

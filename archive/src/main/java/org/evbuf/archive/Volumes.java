@@ -36,6 +36,17 @@ public final class Volumes {
     FolderRegister register() {
       return new FolderRegister(top);
     }
+
+    /** Repeats through a descriptor what was read by paths, while a volume may have been away. */
+    void requireIn(OpenFolder openTop) throws IOException {
+      boolean holds = marker.liesIn(openTop);
+      for (Path at = folder; holds && !at.equals(top); at = at.resolveSibling("")) {
+        holds = openTop.read(top.relativize(register().volumeEntry(at))).isEmpty();
+      }
+      if (!holds) {
+        throw new IOException("the volume of %s was not mounted all the while".formatted(top));
+      }
+    }
   }
 
   private interface Note {

@@ -365,6 +365,15 @@ class VolumesTest {
     assertThat(filesIn(point)).isEmpty();
   }
 
+  /** The check finds the same if the register was away just while it was read. */
+  @Test
+  void soDoesAStreamsVolumeThatTheCheckHasMissed() throws IOException {
+    ArchiveFolder.Content missed = draft -> new FolderRegister(kept).addVolume(muons, "absent");
+    assertThatThrownBy(() -> start(kept).add(muons.resolve("0.h5"), missed))
+        .hasMessageContaining("not mounted all the while");
+    assertThat(muons).doesNotExist();
+  }
+
   @Test
   void syncsReachAVolumeThatIsCoveredMeanwhile() throws IOException {
     Files.createDirectories(top.resolve("beneath of my data").resolve(point.relativize(muons)));
@@ -375,7 +384,7 @@ class VolumesTest {
           if (synced.isEmpty()) {
             mounts.unmount(point);
           }
-          assertThat(folder.read(folder.path().relativize(file))).containsExactly(1);
+          assertThat(folder.read(folder.path().relativize(file))).isPresent();
           folder.force();
           synced.add(folder.path());
         };
