@@ -70,4 +70,8 @@ So a folder passes only if it has a marker, and fstab and the lists are gone. `V
 
 A file is renamed and synced through descriptors that lead down from the marked folder, whose marker is read through the same one. That replaced the open file that pinned a mount's id, and [ended the missed sync](../bugs/covered-volume-misses-a-sync.md).
 
-**Cost.** One command for each archive, destination and dump folder, and for each run's or stream's volume. Kept events wait until then. A renamed or copied archive needs it again, also to be replayed. Each new run's or stream's folder takes an empty file and two syncs. `scan`, `read` and `credentials` no longer look for volumes: they delete nothing.
+An archiver whose `mkdir`, `fsync` and renames were each slowed by 5 ms had its volume unmounted or covered 715 times in a minute, and then a stream's volume 696 times. All 981 and 895 events were on their volumes.
+
+**What failed.** The marker was first a `.json` file, which a reader took for a manifest.
+
+**Cost.** One command for each archive, destination and dump folder, and for each run's or stream's volume. Kept events wait until then. A renamed or copied archive needs it again, also to be replayed. Each new run's or stream's folder takes an empty file and two syncs. A `--move-only` over 10,000 empty folders took 15 s, against 7 s before, in one run each on a busy machine. `scan`, `read` and `credentials` no longer look for volumes: they delete nothing.
