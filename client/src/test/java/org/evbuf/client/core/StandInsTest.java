@@ -138,6 +138,15 @@ class StandInsTest {
   }
 
   @Test
+  void butNotWhileBothHaveOwnersThatAreOnlySlowToRule() {
+    answer(home, event -> UNRULED);
+    answer(standIn, event -> UNRULED);
+    for (long startMs = loop.nowMs(); loop.nowMs() - startMs < 10_000; loop.pass(50)) {
+      assertThat(offer(events[0]).stopped()).isFalse();
+    }
+  }
+
+  @Test
   void aPutTakesItsDoubtAlong() {
     answer(standIn, event -> Answer.FULL.code());
     home.script = request -> request instanceof Request.Put ? new Reply.InDoubt() : null;

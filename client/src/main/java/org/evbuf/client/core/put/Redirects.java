@@ -118,7 +118,17 @@ final class Redirects {
 
   private Outage unruled(PendingPut put) {
     long ms = route.router().holders.onUnruled(route.placement(), put.event, nowMs());
-    return new Outage(route.group(), Math.max(ms, batch.ageMs()), route.other().group());
+    long waitedMs = Math.max(ms, batch.ageMs());
+    if (waitedMs < Outage.STOPPED_AFTER_MS || !route.router().lacksJudges(route.run())) {
+      // Any two of a slot's three groups give a range, so while these two serve it is only late.
+      waitedMs = Math.min(waitedMs, Math.max(ownerlessMs(route), ownerlessMs(route.other())));
+    }
+    return new Outage(route.group(), waitedMs, route.other().group());
+  }
+
+  private static long ownerlessMs(Route to) {
+    Outage outage = to.sender().outage.current();
+    return outage == null ? 0 : outage.ms();
   }
 
   /** Ends the puts that both groups refuse, and moves those that are the other's. */

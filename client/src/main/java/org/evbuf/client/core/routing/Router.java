@@ -12,6 +12,7 @@ import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.ConnectionPool;
 import org.evbuf.client.core.rpc.NodeConnection;
 import org.evbuf.client.core.rpc.SingleCall;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Reply;
 
 /** The sender for each group that the client has used. */
@@ -118,5 +119,15 @@ public final class Router {
             stopped);
     senders.put(group, sender);
     return sender;
+  }
+
+  /** Whether a salvage has silenced any of the run's judges. If none is known, it looks again. */
+  public boolean lacksJudges(long run) {
+    ClusterMap map = maps.mapIndex().map;
+    if (map.run(run).filter(record -> !map.silencedSlots(record).isEmpty()).isPresent()) {
+      return true;
+    }
+    maps.suspectStale();
+    return false;
   }
 }
