@@ -32,6 +32,22 @@ class DeletedDataExceptionTest {
   }
 
   @Test
+  void onAFullDriveItUsesAnotherAndNeedsItsName() throws Exception {
+    Path file = DataFolder.fileIn(root.resolve("node"));
+    Path descriptor = Files.writeString(root.resolve("7"), "saved");
+    String advice = DeletedDataException.advice(file, ProcessHandle.current(), descriptor, 4);
+    ProcessBuilder command =
+        new ProcessBuilder("sh", "-c", advice.split("`", 3)[1]).redirectError(Redirect.DISCARD);
+    command.environment().remove("ROOM");
+    assertThat(command.start().waitFor()).isNotZero();
+
+    command.environment().put("ROOM", root.resolve("other drive").toString());
+    assertThat(command.start().waitFor()).isZero();
+    assertThat(file).hasContent("saved");
+    assertThat(file.toRealPath()).startsWith(root.resolve("other drive"));
+  }
+
+  @Test
   void itKeepsBothFilesIfOneIsInTheWay() throws Exception {
     Path folder = Files.createDirectory(root.resolve("node"));
     Files.writeString(DataFolder.fileIn(folder), "rescued before");
