@@ -43,6 +43,15 @@ public record BlockShare(
    */
   public record OfSlot(int slot, Optional<EventSpans> within) {}
 
+  /** Of a group that has lost all that it had of a closed run. */
+  public static BlockShare lost(Blocks blocks, long block) {
+    Span span = new Span(blocks.firstEvent(block), blocks.lastEvent(block));
+    BlockCounts.Events none = BlockCounts.Events.NONE;
+    BlockCounts counts = new BlockCounts(none, none, 0, 0, 0, 0, 0, List.of());
+    return new BlockShare(
+        new BlockLedger(span, true, true, counts), List.of(), List.of(), Tail.UNKNOWN);
+  }
+
   /** Adds up the groups' shares, of which there is one at least. */
   public static BlockLedger sum(Placement placement, List<BlockShare> shares) {
     BlockCounts counts =

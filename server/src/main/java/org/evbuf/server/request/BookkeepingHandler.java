@@ -2,12 +2,17 @@ package org.evbuf.server.request;
 
 import java.util.Optional;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BlockShare;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
+import org.evbuf.protocol.RunRecord;
+import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.events.Queries;
 import org.evbuf.server.events.RunConfig;
 import org.evbuf.server.support.Refusals;
+import org.jspecify.annotations.Nullable;
 
 /** Answers questions about where a group's events are. */
 final class BookkeepingHandler {
@@ -15,7 +20,7 @@ final class BookkeepingHandler {
 
   private BookkeepingHandler() {}
 
-  static Reply answer(Queries state, Request.Bookkeeping request) {
+  static Reply answer(Queries state, ClusterMap map, Request.Bookkeeping request) {
     if (request instanceof Request.CountSpan span) {
       return Long.compareUnsigned(span.firstEvent(), span.lastEvent()) > 0
           ? BACKWARDS
@@ -30,7 +35,7 @@ final class BookkeepingHandler {
           ? BACKWARDS
           : new Reply.Gaps(state.gaps(find.run(), find.firstEvent(), find.lastEvent()));
     } else if (request instanceof Request.CountBlock count) {
-      return countBlock(state, count);
+      return countBlock(state, map, count);
     } else if (request instanceof Request.CountTotals) {
       return state.totals(request.run());
     } else if (request instanceof Request.FindClaim find) {
@@ -39,19 +44,32 @@ final class BookkeepingHandler {
     return new Reply.Counted(state.ledger(request.run()));
   }
 
-  private static Reply countBlock(Queries state, Request.CountBlock count) {
+  private static Reply countBlock(Queries state, ClusterMap map, Request.CountBlock count) {
     RunConfig config = state.config(count.run());
-    if (config == null) {
+    RunSettings settings = config == null ? lostBySalvage(map, count) : config.settings();
+    if (settings == null) {
       return new Reply.Busy(
           Answer.NO_MAJORITY, "group " + count.group() + " has yet to take up run " + count.run());
     }
-    Optional<String> problem = config.settings().blocks().problemWith(count.run(), count.block());
+    Optional<String> problem = settings.blocks().problemWith(count.run(), count.block());
     if (problem.isPresent()) {
       return Refusals.invalid(problem.get());
+    } else if (config == null) {
+      return new Reply.BlockCounted(Optional.of(BlockShare.lost(settings.blocks(), count.block())));
     }
     return new Reply.BlockCounted(
         state
             .blockLedger(count.run(), count.block())
             .map(ledger -> state.listings().withEvents(count.run(), ledger)));
+  }
+
+  /** A group that a salvage has begun anew takes up no run that was closed by then. */
+  private static @Nullable RunSettings lostBySalvage(ClusterMap map, Request.CountBlock count) {
+    return map.run(count.run())
+        .filter(run -> run.state() == RunRecord.State.CLOSED)
+        .filter(run -> count.group() < map.groups().size())
+        .filter(run -> map.groups().get(count.group()).members().generation() != 0)
+        .map(RunRecord::settings)
+        .orElse(null);
   }
 }

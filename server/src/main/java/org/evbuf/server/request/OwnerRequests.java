@@ -96,7 +96,8 @@ public final class OwnerRequests {
         (to, ask) -> new Reply.Count(absences.needsThoseOut(to.replica, ask.mapVersion()) ? 1 : 0));
     questions.answer(
         Request.Bookkeeping.class,
-        (to, ask) -> BookkeepingHandler.answer(((EventReplica) to.replica).queries(), ask));
+        (to, ask) ->
+            BookkeepingHandler.answer(((EventReplica) to.replica).queries(), cachedMap.map(), ask));
   }
 
   private void routeReads(ClaimHandler claims, ReadHandler reader) {

@@ -16,6 +16,7 @@ import java.util.stream.LongStream;
 import org.evbuf.client.Admin;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.BlockLedger;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.Gap;
@@ -144,6 +145,20 @@ class ForgottenRunScenarioTest {
     assertThat(closed.state()).isEqualTo(RunRecord.State.CLOSED);
     scenario.pass(5_000);
     assertThat(scenario.cluster.map().run(run)).contains(closed);
+  }
+
+  @Test
+  void aClosedRunsBlockHasALedgerThoughSomeGroupsBeginEmpty() {
+    long run = RUN + 1;
+    assertThat(open(run, SETTINGS.withBlockSize(100))).isEqualTo(Answer.OK);
+    assertThat(order(admin -> admin.closeRun(run)).answer()).isEqualTo(Answer.OK);
+    scenario.pass(10_000);
+    putOffCheckpoints();
+    salvageAll(crashAndRestart(1));
+
+    BlockLedger ledger = order(admin -> admin.blockLedger(run, 0)).value();
+    assertThat(ledger.isFinal()).isTrue();
+    assertThat(ledger.salvaged()).isTrue();
   }
 
   @Test
