@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -19,6 +20,7 @@ import java.util.function.Function;
  *            | judges, if it has any. Its state is then 3 more
  *            | provenance, if any is known. Its state is then 6 more
  *            | names | labels, if it has either. Its state is then 12 more
+ *            | the event at which it ended: change, from level 15. Its state is then 24 more
  * provenance identity less run: change | 0, or 1 and the replayed run: long | its identity: long
  * those      0, length: small, and their bytes; or which of the page's earlier ones, the last as 1
  * a byte     of the last two, 8 bits. Of settings, 0 if it is as in the last ones, else 1 and 8 bits
@@ -38,6 +40,7 @@ final class RunPage {
   private static final int JUDGED = 1;
   private static final int KNOWN = 2;
   private static final int DESCRIBED = 4;
+  private static final int ENDED = 8;
 
   /** More than any settings take. */
   private static final int MAX_SETTINGS_BYTES = 1 << 15;
@@ -67,7 +70,8 @@ final class RunPage {
       int parts =
           (record.judges().exist() ? JUDGED : 0)
               | (known ? KNOWN : 0)
-              | (described ? DESCRIBED : 0);
+              | (described ? DESCRIBED : 0)
+              | (record.endedAt().isPresent() ? ENDED : 0);
       out.writeChange(run + 1, record.run())
           .writeChange(groupList, record.groupList())
           .writeSmall(STATES.indexOf(record.state()) + STATES.size() * parts)
@@ -91,6 +95,7 @@ final class RunPage {
         writeText(out, names, record.description().subdetectorNames().lines());
         writeText(out, labels, record.description().runLabels().lines());
       }
+      record.endedAt().ifPresent(last -> out.writeChange(0, last));
       groupList = record.groupList();
     }
     return new RunPage(records, out.toBytes());
@@ -151,7 +156,7 @@ final class RunPage {
     while (records.size() < count) {
       run = in.readChange(run + 1);
       groupList = (int) in.readChange(groupList);
-      int stateCode = in.readUpTo((1 + (JUDGED | KNOWN | DESCRIBED)) * STATES.size() - 1);
+      int stateCode = in.readUpTo((1 + (JUDGED | KNOWN | DESCRIBED | ENDED)) * STATES.size() - 1);
       int parts = stateCode / STATES.size();
       RunRecord.State state = STATES.get(stateCode % STATES.size());
       int revision = in.readSmall();
@@ -172,9 +177,20 @@ final class RunPage {
               : new Description(
                   earlierOrNew(in, names, from -> new Description.Names(readText(from))),
                   earlierOrNew(in, labels, from -> new Description.Labels(readText(from))));
+      Optional<Long> endedAt =
+          (parts & ENDED) == 0 ? Optional.empty() : Optional.of(in.readChange(0));
       records.add(
           new RunRecord(
-              run, own, groupList, state, revision, leftOut, judges, provenance, description));
+              run,
+              own,
+              groupList,
+              state,
+              revision,
+              leftOut,
+              judges,
+              provenance,
+              description,
+              endedAt));
     }
     return new RunPage(records, in.readSoFar());
   }

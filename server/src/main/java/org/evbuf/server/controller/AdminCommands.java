@@ -361,7 +361,7 @@ public final class AdminCommands {
     Blocks blocks = settings.blocks();
     Optional<String> problem =
         ending.block().flatMap(block -> problemWith(run, block, ending.lastEvent()));
-    Ending begun = settings.endingOf(ending.block()).orElse(null);
+    Ending begun = run.endingOf(ending.block()).orElse(null);
     if (problem.isPresent()) {
       return invalid(problem.get());
     } else if (run.state() != State.OPEN || ending.block().filter(blocks::isClosed).isPresent()) {

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.evbuf.protocol.Blocks;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ending;
+import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 
 /**
@@ -34,9 +35,9 @@ final class LastEvents {
         Stream.concat(ofBlocks(before, any -> true), ofRun(before).stream()));
   }
 
-  /** The settings once all its groups have closed the run. */
-  static RunSettings closedRun(RunSettings before) {
-    return before.withEndings(before.endingOf(Optional.empty()).stream().toList());
+  /** The record once all its groups have closed the run. */
+  static RunRecord closedRun(ClusterMap map, RunRecord closing) {
+    return closing.closed(closing.lastEvent().filter(any -> map.level() >= Ending.KEPT_FROM_LEVEL));
   }
 
   /** As a run is opened, and as the map packs closed runs, whose blocks are all closed anyway. */
@@ -86,7 +87,10 @@ final class LastEvents {
                           .noneMatch(run -> run.shutsOut(blocks.firstEvent(block), blocks)))
           .ifPresent(block -> byBlock.merge(block, ending, LastEvents::earlier));
     }
-    return byBlock.values().stream().skip(Math.max(0, byBlock.size() - Ending.MOST_BLOCKS));
+    // No group has yet seen those that close now, and with the run's own they may be one more.
+    long closedBefore = byBlock.keySet().stream().filter(blocks::isClosed).count();
+    long surplus = Math.max(0, byBlock.size() - Ending.MOST_BLOCKS);
+    return byBlock.values().stream().skip(Math.min(surplus, closedBefore));
   }
 
   private static Ending earlier(Ending one, Ending other) {

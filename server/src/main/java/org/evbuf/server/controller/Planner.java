@@ -175,13 +175,7 @@ public final class Planner {
         if (Arrays.stream(map.groupListOf(run)).allMatch(closed::get)
             && bytes < MAX_RUN_BYTES_PER_EDIT) {
           bytes += RECORD.size(run);
-          edit.runs()
-              .add(
-                  run.with(
-                      LastEvents.closedRun(run.settings()),
-                      RunRecord.State.CLOSED,
-                      run.revision(),
-                      run.leftOut()));
+          edit.runs().add(LastEvents.closedRun(map, run));
         }
       }
     }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.LongStream;
+import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -94,8 +96,45 @@ class LastEventsTest {
 
     assertThat(endings()).containsExactly(ofBlock(17), ofBlock(150), ofRun(150));
     assertThat(run().openEndings()).isEmpty();
-    assertThat(LastEvents.closedRun(run().settings()).endings()).containsExactly(ofRun(150));
     assertThat(((Reply.Refused) end(ofRun(151))).message()).contains("the run ended at event 150");
+
+    cluster.map = cluster.map.withRuns(List.of(LastEvents.closedRun(cluster.map, run())));
+    assertThat(run().lastEvent()).contains(150L);
+    assertThat(end(ofRun(150))).isInstanceOf(Reply.Run.class);
+    assertThat(((Reply.Refused) end(ofRun(151))).message()).contains("the run ended at event 150");
+  }
+
+  @Test
+  void aRunsCloseKeepsThoseOfAllBlocksThatWereEnding() {
+    finalizeLevel();
+    LongStream.range(0, Ending.MOST_BLOCKS).forEach(block -> end(ofBlock(100 * block + 9)));
+    end(ofRun(100 * Ending.MOST_BLOCKS + 9));
+    cluster.order(new Request.CloseRun(1));
+
+    assertThat(endings()).startsWith(ofBlock(9)).hasSize(Ending.MOST_BLOCKS + 2);
+  }
+
+  @Test
+  void closedRunsThatDifferOnlyInTheirLastEventsTakeAFewBytesEach() {
+    finalizeLevel();
+    List<RunRecord> closed =
+        LongStream.range(0, 256)
+            .mapToObj(
+                number ->
+                    new RunRecord(
+                        number,
+                        run().settings().ending(ofRun(-2 - 1_000_003 * number)),
+                        0,
+                        RunRecord.State.CLOSING,
+                        2,
+                        List.of()))
+            .map(closing -> LastEvents.closedRun(cluster.map, closing))
+            .toList();
+    ClusterMap map = cluster.map.withRuns(closed);
+
+    assertThat(map.runTable().encodedBytes()).isLessThan(256 * 12);
+    assertThat(ClusterMap.CODEC.decode(ClusterMap.CODEC.at(map.level()).encode(map)).runs())
+        .containsExactlyElementsOf(closed);
   }
 
   @Test
