@@ -10,4 +10,6 @@ Status: fixed
 
 **Fix.** A repeat is judged by its [fingerprint](../decisions/fingerprints.md), with no read. The same resend then took 1.5 and 0.8 s on three cores, and 338 MB at most. Every put was saved, and the other run's slowest took 0.4 s.
 
-**Tests.** `ForgedValueTest.noRepeatWaitsForTheDisk`.
+Repeats [now read their copies again](repeat-is-saved-over-rot.md), as far as the disk keeps up.
+
+**Tests.** `RepeatCheckerTest.oneThatOutrunsTheDiskIsAnsweredWithoutIt`.

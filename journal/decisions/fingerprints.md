@@ -97,4 +97,4 @@ A [mass resend](../bugs/mass-resend-overloads.md) of 330 MB took 1.5, 0.8, 1.0 a
 
 - Events from before format 14 can still be forged as they could, until they are gone.
 - [NH now goes before Polymur](put-path.md#nh-before-polymur), which more than halves the pass where there is an optimising compiler. The figures above are from before that.
-- A copy on disk and a value on its way to a worker are guarded by XXH3, against damage alone.
+- A copy on disk and a value on its way to a worker are guarded by [a checksum](checksums.md), against damage alone. Since that change, a repeat reads its copy again.

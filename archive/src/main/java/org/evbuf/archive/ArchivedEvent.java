@@ -1,13 +1,14 @@
 package org.evbuf.archive;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.TriggerType;
+import org.evbuf.protocol.net.Digests;
 
 /** Where a replay finds an event's fragments. The dumps of two nodes may each have only some. */
 final class ArchivedEvent {
@@ -59,10 +60,10 @@ final class ArchivedEvent {
     parts.add(new Part(file.path, row, parts.isEmpty() ? here : added));
   }
 
-  /** As the buffer does. CRCs won't do, as fragments that end in their own all share one. */
+  /** By SHA-256, as two different values can have one CRC and one XXH3. */
   private void compare(ArchiveFile file, int row, int subdetector) throws IOException {
     byte[] value = file.fragment(row, subdetector);
-    long hash = FragmentHasher.hash(value, 0, value.length);
+    long hash = ByteBuffer.wrap(Digests.hash(value)).getLong();
     if (present.get(subdetector) && hashes[subdetector] != hash) {
       Part other =
           parts.stream()

@@ -4,13 +4,11 @@ import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The hash that guards a value from readout to worker against damage, though not against forgery.
- * It is no CRC, because fragments that end in their own CRC all share one. An instance serves one
- * thread.
- */
+/** Takes and checks a value's {@link Checksum}. Its hash is XXH3. An instance serves one thread. */
 public final class FragmentHasher {
   private static final Hasher64 XXH3 = Hashing.xxh3_64();
 
@@ -49,12 +47,47 @@ public final class FragmentHasher {
         : XXH3.hashBytesToLong(value, offset, length);
   }
 
+  public static int crc(byte[] value) {
+    return crc(ByteBuffer.wrap(value));
+  }
+
+  private static int crc(ByteBuffer value) {
+    CRC32C crc = new CRC32C();
+    crc.update(value);
+    return (int) crc.getValue();
+  }
+
+  public static Checksum checksum(byte[] value) {
+    return Checksum.of(hash(value, 0, value.length), crc(value));
+  }
+
   /** For a value that was just copied from {@code source}: hashes whichever is quicker. */
-  public static long hashOfCopy(byte[] value, ByteBuf source, int index) {
+  public static boolean copyMatches(Checksum expected, byte[] value, ByteBuf source, int index) {
     Vectorised quick = vectorisedFor(value.length);
-    return quick != null && source.isDirect() && source.isContiguous()
-        ? quick.hash(source, index, value.length)
-        : hash(value, 0, value.length);
+    long hash =
+        quick != null && source.isDirect() && source.isContiguous()
+            ? quick.hash(source, index, value.length)
+            : hash(value, 0, value.length);
+    return expected.equals(inForm(expected.hasCrc(), hash, ByteBuffer.wrap(value)));
+  }
+
+  public boolean matches(Checksum expected, ByteBuf values, int index, int length) {
+    long hash = hash(values, index, length);
+    return expected.equals(inForm(expected.hasCrc(), hash, values.nioBuffer(index, length)));
+  }
+
+  /** The value's checksum in the other form. If it doesn't match this one, nor will it that. */
+  Checksum converted(Checksum given, ByteBuf values, int index, int length) {
+    long hash = hash(values, index, length);
+    Checksum withCrc = Checksum.of(hash, crc(values.nioBuffer(index, length)));
+    Checksum bare = Checksum.ofHash(hash);
+    Checksum other = given.hasCrc() ? bare : withCrc;
+    boolean intact = given.equals(given.hasCrc() ? withCrc : bare);
+    return intact ? other : new Checksum(~other.bits(), other.hasCrc());
+  }
+
+  private static Checksum inForm(boolean withCrc, long hash, ByteBuffer value) {
+    return withCrc ? Checksum.of(hash, crc(value)) : Checksum.ofHash(hash);
   }
 
   /** For a value that comes in pieces, and is not kept. */

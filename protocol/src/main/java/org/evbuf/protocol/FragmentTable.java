@@ -20,8 +20,9 @@ public final class FragmentTable {
 
   private static final int SUBDETECTOR_AT = 8;
   private static final int LENGTH_AT = 10;
-  private static final int LENGTH_BITS = 24;
-  private static final int HASH_AT = 14;
+  private static final int TYPE_SHIFT = 24;
+  private static final int HAS_CRC = 1 << 23;
+  private static final int CHECKSUM_AT = 14;
 
   private static final VarHandle CHAR = bigEndian(char[].class);
   private static final VarHandle INT = bigEndian(int[].class);
@@ -64,8 +65,13 @@ public final class FragmentTable {
   }
 
   public static void addRow(ByteBuf table, long event, int subdetector, int length, long hash) {
+    addRow(table, event, subdetector, length, Checksum.ofHash(hash));
+  }
+
+  public static void addRow(
+      ByteBuf table, long event, int subdetector, int length, Checksum checksum) {
     byte[] row = new byte[ROW_BYTES];
-    setRow(row, 0, event, subdetector, length, hash);
+    setRow(row, 0, event, subdetector, TriggerTypes.UNTYPED, length, checksum);
     table.writeBytes(row);
   }
 
@@ -78,11 +84,16 @@ public final class FragmentTable {
   /** Only the rows of puts have a {@link TriggerTypes type}. */
   public static void setRow(
       byte[] table, int row, long event, int subdetector, int type, int length, long hash) {
+    setRow(table, row, event, subdetector, type, length, Checksum.ofHash(hash));
+  }
+
+  public static void setRow(
+      byte[] table, int row, long event, int subdetector, int type, int length, Checksum checksum) {
     int at = ROW_BYTES * row;
     LONG.set(table, at, event);
     CHAR.set(table, at + SUBDETECTOR_AT, (char) subdetector);
-    INT.set(table, at + LENGTH_AT, type << LENGTH_BITS | length);
-    LONG.set(table, at + HASH_AT, hash);
+    INT.set(table, at + LENGTH_AT, type << TYPE_SHIFT | (checksum.hasCrc() ? HAS_CRC : 0) | length);
+    LONG.set(table, at + CHECKSUM_AT, checksum.bits());
   }
 
   public int count() {
@@ -98,15 +109,28 @@ public final class FragmentTable {
   }
 
   public int length(int row) {
-    return (int) INT.get(rows, offset + row * ROW_BYTES + LENGTH_AT) & ((1 << LENGTH_BITS) - 1);
+    return lengthWord(row) & (HAS_CRC - 1);
+  }
+
+  private int lengthWord(int row) {
+    return (int) INT.get(rows, offset + row * ROW_BYTES + LENGTH_AT);
   }
 
   public int type(int row) {
     return Byte.toUnsignedInt(rows[offset + row * ROW_BYTES + LENGTH_AT]);
   }
 
+  public boolean hasCrc(int row) {
+    return (lengthWord(row) & HAS_CRC) != 0;
+  }
+
+  public Checksum checksum(int row) {
+    return new Checksum(hash(row), hasCrc(row));
+  }
+
+  /** The bits of its {@link #checksum}. */
   public long hash(int row) {
-    return (long) LONG.get(rows, offset + row * ROW_BYTES + HASH_AT);
+    return (long) LONG.get(rows, offset + row * ROW_BYTES + CHECKSUM_AT);
   }
 
   public long fingerprint(int row) {

@@ -2,6 +2,7 @@ package org.evbuf.protocol;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import org.evbuf.protocol.wire.Convertible;
 import org.evbuf.protocol.wire.MalformedException;
 
 /**
@@ -9,10 +10,10 @@ import org.evbuf.protocol.wire.MalformedException;
  * fragment.
  *
  * <pre>
- * row: event u64 | subdetector u16 | trigger type u8 | length u24 | XXH3-64 of the value
+ * row: event u64 | subdetector u16 | trigger type u8 | has a CRC u1 | length u23 | checksum u64
  * </pre>
  */
-public record Fragments(byte[] table, ByteBuf values) {
+public record Fragments(byte[] table, ByteBuf values) implements Convertible<Fragments> {
   public static final Fragments NONE = new Fragments(new byte[0], Unpooled.EMPTY_BUFFER);
 
   public Fragments {
@@ -23,5 +24,30 @@ public record Fragments(byte[] table, ByteBuf values) {
 
   public FragmentTable rows() {
     return new FragmentTable(table);
+  }
+
+  /** With each {@link Checksum} in that level's form, which costs a pass over those that aren't. */
+  @Override
+  public Fragments at(int level) {
+    boolean withCrc = level >= Checksum.CRC_LEVEL;
+    FragmentTable rows = rows();
+    int first = 0;
+    while (first < rows.count() && rows.hasCrc(first) == withCrc) {
+      first++;
+    }
+    if (first == rows.count()) {
+      return this;
+    }
+    FragmentHasher hasher = new FragmentHasher();
+    byte[] converted = table.clone();
+    for (int row = 0, at = values.readerIndex(); row < rows.count(); at += rows.length(row++)) {
+      if (rows.hasCrc(row) != withCrc) {
+        int length = rows.length(row);
+        Checksum other = hasher.converted(rows.checksum(row), values, at, length);
+        FragmentTable.setRow(
+            converted, row, rows.event(row), rows.subdetector(row), rows.type(row), length, other);
+      }
+    }
+    return new Fragments(converted, values);
   }
 }

@@ -52,7 +52,9 @@ final class Layouts {
         @Override
         protected Layout computeValue(Class<?> type) {
           if (type.isRecord()) {
-            return ChangedLayout.around(new RecordLayout(type, Layouts.this), type, Layouts.this);
+            Layout plain =
+                ChangedLayout.around(new RecordLayout(type, Layouts.this), type, Layouts.this);
+            return ConvertingLayout.around(plain, type, level);
           } else if (type.isEnum()) {
             return EnumLayout.of(type, level);
           } else if (type.isSealed()) {

@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.evbuf.protocol.Checksum;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.Limits;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,7 @@ class NativeXxh3Test {
       ByteBuf source = Transport.ALLOCATOR.directBuffer().writeZero(i).writeBytes(value);
 
       assertEquals(expected, FragmentHasher.hash(value, 0, value.length));
-      assertEquals(expected, FragmentHasher.hashOfCopy(value, source, i));
+      assertThat(FragmentHasher.copyMatches(Checksum.ofHash(expected), value, source, i)).isTrue();
       source.release();
     }
   }

@@ -2,7 +2,10 @@ package org.evbuf.server.admission;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
+import java.util.function.Consumer;
+import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.support.Fingerprinter;
 
@@ -25,6 +28,18 @@ final class LabelledValues {
         byLabel.removeFirst();
       }
     }
+  }
+
+  /** For a repeat whose saved copy is being read: its label must not stand for a damaged one. */
+  void onceSaved(ArrivedPut put, long[] fingerprints, Fingerprinter used) {
+    Consumer<Reply> caller = put.caller;
+    put.caller =
+        reply -> {
+          if (reply instanceof Reply.Answers answers && answers.codes()[0] == Answer.SAVED.code()) {
+            onPut(put.request, fingerprints, used);
+          }
+          caller.accept(reply);
+        };
   }
 
   /** Its rows, with the fingerprints that are known: that of its label, and of empty values. */

@@ -54,7 +54,7 @@ public final class FrameChecker implements IoThreads.Checker {
       return (Call) decoded.message;
     }
     Call call = Call.CODEC.decode(frame);
-    if (!(call.request() instanceof Request.Put put) || !matchHashes(put.fragments())) {
+    if (!(call.request() instanceof Request.Put put) || !areIntact(put.fragments())) {
       return call;
     }
     ByteBuf values =
@@ -64,11 +64,11 @@ public final class FrameChecker implements IoThreads.Checker {
         call.id(), call.clusterId(), call.lineage(), call.dialled(), put.withValues(values));
   }
 
-  private boolean matchHashes(Fragments fragments) {
+  private boolean areIntact(Fragments fragments) {
     FragmentTable rows = fragments.rows();
     ByteBuf values = fragments.values();
     for (int row = 0, at = values.readerIndex(); row < rows.count(); at += rows.length(row++)) {
-      if (hasher.hash(values, at, rows.length(row)) != rows.hash(row)) {
+      if (!hasher.matches(rows.checksum(row), values, at, rows.length(row))) {
         return false;
       }
     }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Checksum;
 import org.evbuf.protocol.Decision;
 import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Incomplete;
@@ -33,14 +34,17 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * rows, by subdetector:  length i32 | fingerprint u64
  * then by subdetector:   position i64
- * then by subdetector:   hash u64
+ * then by subdetector:   checksum u64
  * </pre>
+ *
+ * <p>A length takes 24 bits with its sign. If the {@link Checksum} has a CRC, the bit above those
+ * is flipped.
  *
  * <p>An event of a trigger type has cells only for that type's subdetectors. Any other reads as a
  * fragment that is absent, but not {@link #isAbsent missed}.
  *
- * <p>An event that began before format 14 is not {@link #fingerprinted}. Its rows have the hashes,
- * and it lacks the last column.
+ * <p>An event that began before format 14 is not {@link #fingerprinted}. Its rows have the
+ * checksums, and it lacks the last column.
  *
  * <p>A negative position says that the payload is lacking. Bits 0 and 62 of its complement are its
  * {@link LossMark}. The rest is one more than the position of a {@link DamagedCopies damaged copy},
@@ -69,6 +73,9 @@ final class Event extends Item {
   static final int HEAP_BYTES = 320;
 
   private static final int ROW_BYTES = Integer.BYTES + Long.BYTES;
+
+  private static final int LENGTH_BITS = 24;
+  private static final int HAS_CRC = 1 << LENGTH_BITS;
 
   /** In a stored event's flags, above {@link #lender} and {@link #quarantined}. */
   private static final int FINGERPRINTED = 0x80;
@@ -211,7 +218,7 @@ final class Event extends Item {
         fingerprinted,
         EventState.FILLING);
     for (int place = 0; place < cellCount; place++) {
-      INT.set(cells, place * ROW_BYTES, ABSENT);
+      setLengthAt(place, ABSENT, false);
     }
   }
 
@@ -317,19 +324,32 @@ final class Event extends Item {
   }
 
   private int lengthAt(int place) {
+    return lengthWordAt(place) << (Integer.SIZE - LENGTH_BITS) >> (Integer.SIZE - LENGTH_BITS);
+  }
+
+  private int lengthWordAt(int place) {
     return (int) INT.get(cells, place * ROW_BYTES);
   }
 
-  boolean hasHashes() {
+  private boolean hasCrcAt(int place) {
+    return lengthWordAt(place) != lengthAt(place);
+  }
+
+  private void setLengthAt(int place, int length, boolean hasCrc) {
+    INT.set(cells, place * ROW_BYTES, hasCrc ? length ^ HAS_CRC : length);
+  }
+
+  boolean hasChecksums() {
     return !fingerprinted || state != EventState.GONE;
   }
 
-  /** Only if it {@link #hasHashes}. */
-  long hash(int subdetector) {
-    return (long) LONG.get(cells, hashAt(placeOf(subdetector)));
+  /** Only if it {@link #hasChecksums}. */
+  Checksum checksum(int subdetector) {
+    int place = placeOf(subdetector);
+    return new Checksum((long) LONG.get(cells, checksumAt(place)), hasCrcAt(place));
   }
 
-  private int hashAt(int place) {
+  private int checksumAt(int place) {
     return fingerprinted
         ? cellCount * (ROW_BYTES + Long.BYTES) + place * Long.BYTES
         : afterLength(place);
@@ -351,19 +371,20 @@ final class Event extends Item {
   }
 
   /** Compares a value with the one that was saved, even if that has been freed or deleted since. */
-  Likeness compare(int subdetector, int length, long hash, long fingerprint) {
+  Likeness compare(int subdetector, int length, Checksum checksum, long fingerprint) {
     if (length != savedLength(subdetector)) {
       return Likeness.OTHER;
     } else if (fingerprinted && fingerprint != NO_FINGERPRINT) {
       return fingerprint == fingerprint(subdetector) ? Likeness.SAME : Likeness.OTHER;
-    } else if (!hasHashes()) {
+    } else if (!hasChecksums()) {
       return Likeness.SAME_LENGTH;
     }
-    return hash == hash(subdetector) ? Likeness.SAME_HASH : Likeness.OTHER;
+    return checksum.agreesWith(checksum(subdetector)) ? Likeness.SAME_HASH : Likeness.OTHER;
   }
 
   Likeness compare(FragmentTable rows, int row) {
-    return compare(rows.subdetector(row), rows.length(row), rows.hash(row), rows.fingerprint(row));
+    return compare(
+        rows.subdetector(row), rows.length(row), rows.checksum(row), rows.fingerprint(row));
   }
 
   long position(int subdetector) {
@@ -381,8 +402,9 @@ final class Event extends Item {
   void add(FragmentTable rows, int row, long position) {
     int place = placeOf(rows.subdetector(row));
     int length = rows.length(row);
-    INT.set(cells, place * ROW_BYTES, length);
-    LONG.set(cells, hashAt(place), rows.hash(row));
+    Checksum checksum = rows.checksum(row);
+    setLengthAt(place, length, checksum.hasCrc());
+    LONG.set(cells, checksumAt(place), checksum.bits());
     if (fingerprinted) {
       LONG.set(cells, afterLength(place), rows.fingerprint(row));
     }
@@ -397,12 +419,8 @@ final class Event extends Item {
     run.onChange();
     run.fillingBytes -= state == EventState.FILLING ? length(subdetector) : 0;
     run.keptBytes -= isKept() ? length(subdetector) : 0;
-    setLength(subdetector, ABSENT);
+    setLengthAt(placeOf(subdetector), ABSENT, false);
     fragments--;
-  }
-
-  private void setLength(int subdetector, int length) {
-    INT.set(cells, placeOf(subdetector) * ROW_BYTES, length);
   }
 
   boolean has(int subdetector) {
@@ -412,8 +430,10 @@ final class Event extends Item {
   /** Its row stays, so that a retry is still compared. Release its payload first. */
   void free(int subdetector) {
     int length = length(subdetector);
+    int place = placeOf(subdetector);
+    boolean hasCrc = hasCrcAt(place);
     drop(subdetector);
-    setLength(subdetector, FREED - length);
+    setLengthAt(place, FREED - length, hasCrc);
   }
 
   boolean isFreed(int subdetector) {

@@ -76,7 +76,7 @@ final class EventIndex {
     runs = new RunIndex(snapshot);
     Doubts doubts = new Doubts(ItemKind.DOUBTS.ordinal(), snapshot);
     rulings = new Rulings(ItemKind.RULINGS.ordinal(), snapshot, doubts, new Queries(this)::closed);
-    payloads = new Payloads(segments, snapshot, localMs);
+    payloads = new Payloads(segments, snapshot, localMs, new CopyChecker(fingerprintKey));
   }
 
   @Nullable Event find(long run, long event) {

@@ -39,6 +39,12 @@ public final class EventMachine implements StateMachine {
   private static final Codec<RunConfig> CONFIG = Codec.of(RunConfig.class);
   private static final Codec<Ledger> LEDGER = Codec.of(Ledger.class);
 
+  /**
+   * From this level on, a repeat in the log replaces a replica's copy. The owner has logged it as
+   * its own was damaged, and the others may be so unnoticed.
+   */
+  private static final int RENEWS_FROM_LEVEL = 15;
+
   public final StateComparison comparison;
   final EventIndex index;
   private final int group;
@@ -352,14 +358,19 @@ public final class EventMachine implements StateMachine {
         save(event, rows, row, bare ? Event.LACKING : position);
       } else if (settled == Answer.SAVED && !bare && event != null) {
         int subdetector = rows.subdetector(row);
-        if (event.compare(rows, row) != Likeness.SAME
+        boolean proven = event.compare(rows, row) == Likeness.SAME;
+        if (!proven
             && event.stores(subdetector)
             && !index.payloads.equalsInMemory(event, subdetector, position)) {
           // It came while the first was in the log. No read fits here, so its next send is judged.
           codes[row] = Reply.Answers.UNVERIFIED;
           continue;
         }
-        index.payloads.takeIfLacking(event, subdetector, position);
+        if (proven && event.stores(subdetector) && index.counters.level >= RENEWS_FROM_LEVEL) {
+          index.payloads.move(event, subdetector, position);
+        } else {
+          index.payloads.takeIfLacking(event, subdetector, position);
+        }
       }
       codes[row] = (settled == null ? Answer.SAVED : settled).code();
     }

@@ -41,7 +41,7 @@ final class FetchRequest {
     run = event.run;
     events.add(event);
     FragmentTable.addRow(
-        table, event.number, subdetector, event.length(subdetector), event.hash(subdetector));
+        table, event.number, subdetector, event.length(subdetector), event.checksum(subdetector));
     bytes += event.length(subdetector) + FragmentTable.ROW_BYTES;
     return true;
   }

@@ -59,7 +59,7 @@ public final class LaterState {
     }
     for (int each = 0; each < Math.min(own.subdetectors, later.subdetectors); each++) {
       if (own.has(each)
-          && later.compare(each, own.length(each), own.hash(each), own.fingerprint(each))
+          && later.compare(each, own.length(each), own.checksum(each), own.fingerprint(each))
               == Likeness.OTHER) {
         return true;
       }

@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.evbuf.protocol.Checksum;
 import org.evbuf.protocol.FragmentTable;
 
 /**
@@ -13,7 +14,7 @@ import org.evbuf.protocol.FragmentTable;
  * @param fingerprint none if it comes from a bare table, or from before format 14
  */
 public record PayloadKey(
-    long run, long event, int subdetector, int length, long hash, long fingerprint) {
+    long run, long event, int subdetector, int length, Checksum checksum, long fingerprint) {
   /** The event is held. */
   static PayloadKey of(Event event, int subdetector) {
     return new PayloadKey(
@@ -21,22 +22,23 @@ public record PayloadKey(
         event.number,
         subdetector,
         event.savedLength(subdetector),
-        event.hash(subdetector),
+        event.checksum(subdetector),
         event.fingerprint(subdetector));
   }
 
   /** Whether the event has this very fragment, or had it as it was deleted. */
   boolean isOf(Event held) {
     return subdetector < held.subdetectors
-        && switch (held.compare(subdetector, length, hash, fingerprint)) {
+        && switch (held.compare(subdetector, length, checksum, fingerprint)) {
           case SAME, SAME_HASH -> true;
           case SAME_LENGTH, OTHER -> false;
         };
   }
 
-  /** Equal to the same payload's key from any other source. */
-  public PayloadKey withoutFingerprint() {
-    return new PayloadKey(run, event, subdetector, length, hash, FragmentTable.NO_FINGERPRINT);
+  /** Equal to the same payload's key from any other source, and at any level. */
+  public PayloadKey commonPart() {
+    Checksum common = Checksum.ofHash(checksum.commonBits());
+    return new PayloadKey(run, event, subdetector, length, common, FragmentTable.NO_FINGERPRINT);
   }
 
   public static List<PayloadKey> ofRows(long run, FragmentTable rows) {
@@ -48,7 +50,7 @@ public record PayloadKey(
                     rows.event(row),
                     rows.subdetector(row),
                     rows.length(row),
-                    rows.hash(row),
+                    rows.checksum(row),
                     rows.fingerprint(row)))
         .toList();
   }
@@ -64,7 +66,7 @@ public record PayloadKey(
     byte[] table = new byte[keys.size() * FragmentTable.ROW_BYTES];
     ByteBuf rows = Unpooled.wrappedBuffer(table).clear();
     keys.forEach(
-        key -> FragmentTable.addRow(rows, key.event, key.subdetector, key.length, key.hash));
+        key -> FragmentTable.addRow(rows, key.event, key.subdetector, key.length, key.checksum));
     return table;
   }
 }

@@ -59,6 +59,15 @@ public final class Queries {
     return event != null && event.compare(rows, row) == Likeness.SAME;
   }
 
+  /** Whether the row's saved fragment is on this node's disk, and no longer in its memory. */
+  public boolean isOnDiskOnly(long run, FragmentTable rows, int row) {
+    Event event = index.find(run, rows.event(row));
+    int subdetector = rows.subdetector(row);
+    return event != null
+        && event.stores(subdetector)
+        && !index.payloads.inMemory(event.position(subdetector));
+  }
+
   /** Empty until an owner has logged one. */
   public OptionalLong fingerprintKey() {
     long key = index.fingerprintKey.value;

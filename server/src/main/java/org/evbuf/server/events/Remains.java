@@ -151,7 +151,7 @@ public final class Remains {
 
   private static long hashOf(PayloadKey key) {
     long ofEvent = murmurHash3(murmurHash3(key.run()) + key.event());
-    return murmurHash3(murmurHash3(ofEvent + key.subdetector() + 1) + key.hash());
+    return murmurHash3(murmurHash3(ofEvent + key.subdetector() + 1) + key.checksum().bits());
   }
 
   private Stream<Event> held() {

@@ -129,7 +129,8 @@ public final class Timers {
     nodeLevel = level;
   }
 
-  private int level() {
+  /** That of the entries which it stamps. */
+  public int level() {
     return Math.max(index.counters.level, nodeLevel.getAsInt());
   }
 

@@ -6,13 +6,16 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Action;
+import org.evbuf.protocol.Checksum;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.FragmentTable;
@@ -27,6 +30,7 @@ import org.evbuf.server.events.Fate;
 import org.evbuf.server.events.PayloadKey;
 import org.evbuf.server.events.Stamped;
 import org.evbuf.server.replica.DroppedEntry;
+import org.evbuf.server.replica.StoredEntry;
 import org.evbuf.server.store.Recovery;
 
 /** The puts and keeps that a stopped node has dropped of one group, for a dump. */
@@ -35,13 +39,14 @@ public final class DroppedEvents {
       Comparator.comparingLong(Command.Key::run)
           .thenComparing(Command.Key::event, Long::compareUnsigned);
 
-  private record Payload(PayloadKey key, int type, long position) {}
+  private record Payload(PayloadKey key, int type, long position, StoredEntry entry) {}
 
   private final FragmentHasher hasher = new FragmentHasher();
   private final Recovery disk;
   private final ClusterMap map;
   private final List<NavigableMap<Command.Key, Event>> layers = new ArrayList<>();
   private final List<Action> keeps = new ArrayList<>();
+  private final Map<StoredEntry, Boolean> hiddenDamage = new HashMap<>();
 
   DroppedEvents(List<DroppedEntry> entries, Recovery disk, ClusterMap map) {
     this.disk = disk;
@@ -60,7 +65,7 @@ public final class DroppedEvents {
       long position = entry.stored.valuesPosition();
       for (int row = 0; row < rows.count(); position += rows.length(row++)) {
         if (!entry.isShown(row)) {
-          add(new Payload(keys.get(row), rows.type(row), position));
+          add(new Payload(keys.get(row), rows.type(row), position, entry.stored));
         }
       }
     }
@@ -81,6 +86,25 @@ public final class DroppedEvents {
         return;
       }
     }
+  }
+
+  private boolean isIntact(Payload payload, ByteBuf value) {
+    Checksum checksum = payload.key.checksum();
+    return hasher.matches(checksum, value, 0, payload.key.length())
+        && (checksum.hasCrc() || !hiddenDamage.computeIfAbsent(payload.entry, this::hidesDamage));
+  }
+
+  /** Whether the entry's own CRC shows damage that no row does. It may then be in any value. */
+  private boolean hidesDamage(StoredEntry entry) {
+    ByteBuf bytes = disk.read(entry.position, entry.bytes());
+    int at = entry.bareBytes();
+    for (PayloadKey key : PayloadKey.ofEntry(entry.command)) {
+      if (!hasher.matches(key.checksum(), bytes, at, key.length())) {
+        return false;
+      }
+      at += key.length();
+    }
+    return !entry.isIntactIn(bytes);
   }
 
   /**
@@ -166,7 +190,7 @@ public final class DroppedEvents {
       Payload payload = Objects.requireNonNull(payloads.get(subdetector));
       int length = payload.key.length();
       ByteBuf value = length == 0 ? Unpooled.EMPTY_BUFFER : disk.read(payload.position, length);
-      boolean intact = hasher.hash(value, 0, length) == payload.key.hash();
+      boolean intact = length == 0 || isIntact(payload, value);
       damaged.set(subdetector, !intact);
       return new Copy(intact ? Condition.INTACT : Condition.DAMAGED, ByteBufUtil.getBytes(value));
     }

@@ -140,12 +140,12 @@ final class SurvivorPoll {
     Set<PayloadKey> resent =
         heir.unapplied().stream()
             .flatMap(entry -> PayloadKey.ofEntry(entry.command).stream())
-            .map(PayloadKey::withoutFingerprint)
+            .map(PayloadKey::commonPart)
             .collect(Collectors.toSet());
     return IntStream.range(0, asked.size())
         .filter(row -> bestHolding(row) == best)
         .mapToObj(asked::get)
-        .filter(key -> !resent.contains(key.withoutFingerprint()))
+        .filter(key -> !resent.contains(key.commonPart()))
         .toList();
   }
 

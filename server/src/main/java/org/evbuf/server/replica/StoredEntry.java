@@ -86,7 +86,7 @@ public final class StoredEntry implements LogEntry {
     return frame != null && frame.crc() == crc;
   }
 
-  boolean isIntactIn(ByteBuf bytes) {
+  public boolean isIntactIn(ByteBuf bytes) {
     return hasHeadIn(bytes) && new Frame(bytes, 0).valuesIntact();
   }
 

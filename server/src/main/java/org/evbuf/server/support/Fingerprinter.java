@@ -52,14 +52,17 @@ public final class Fingerprinter {
     ByteBuf values = fragments.values();
     long[] column = new long[rows.count()];
     for (int row = 0, at = values.readerIndex(); row < column.length; at += rows.length(row++)) {
-      column[row] =
-          usable(
-              rows.length(row) < MIN_COMPRESSED_BYTES
-                  ? hasher.hash(polymur, values, at, rows.length(row))
-                  : polymur.hashBytesToLong(
-                      compressor.compress(values, at, rows.length(row), hasher.scratch())));
+      column[row] = of(values, at, rows.length(row), hasher);
     }
     return column;
+  }
+
+  public long of(ByteBuf values, int index, int length, FragmentHasher hasher) {
+    return usable(
+        length < MIN_COMPRESSED_BYTES
+            ? hasher.hash(polymur, values, index, length)
+            : polymur.hashBytesToLong(
+                compressor.compress(values, index, length, hasher.scratch())));
   }
 
   public long ofEmptyValue() {

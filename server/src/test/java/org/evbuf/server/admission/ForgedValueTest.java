@@ -74,8 +74,16 @@ class ForgedValueTest {
   }
 
   @Test
-  void noRepeatWaitsForTheDisk() {
+  void noConflictWaitsForTheDisk() {
     saveOnDiskOnly();
+    node.stallDisk(true);
+
+    assertThat(codes(node.ask(node.connect(), put(FORGED)).get())).containsExactly(CONFLICT);
+  }
+
+  @Test
+  void norDoesARepeatWhoseCopyIsInMemory() {
+    call(put(FIRST));
     node.stallDisk(true);
 
     assertThat(codes(node.ask(node.connect(), put(FORGED, FIRST)).get()))

@@ -120,6 +120,18 @@ class LackingPayloadsTest extends GroupFixture {
   }
 
   @Test
+  void aRepeatInTheLogReplacesACopyThatMayHaveRottedUnnoticed() {
+    timers.followLevel(() -> 15);
+    put(0, 0, "value");
+    long first = event(0).position(0);
+
+    assertThat(put(0, 0, "value")).isEqualTo(Answer.SAVED);
+
+    assertThat(event(0).position(0)).isPositive().isNotEqualTo(first);
+    assertThat(machine.payloads().storedBytes()).isEqualTo("value".length());
+  }
+
+  @Test
   void overdueCopyIsARepairUntilItComes() {
     putBare(0, 0, "value");
     pass(60_000);

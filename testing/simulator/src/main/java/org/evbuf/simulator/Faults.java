@@ -13,6 +13,7 @@ import org.evbuf.simulator.check.Checker;
 import org.evbuf.simulator.check.RefusalRules;
 import org.evbuf.simulator.cluster.Cluster;
 import org.evbuf.simulator.cluster.SimNode;
+import org.evbuf.simulator.load.ForgedValues;
 import org.evbuf.simulator.load.Workload;
 import org.evbuf.simulator.world.CpuCost;
 import org.evbuf.simulator.world.Host;
@@ -487,7 +488,8 @@ final class Faults {
             .filter(value -> value.length >= UNIQUE_BYTES)
             .toList();
     if (!values.isEmpty() && harm.admit(node)) {
-      node.disk().rot(Arrays.copyOf(random.pick(values), UNIQUE_BYTES));
+      byte[] value = random.pick(values);
+      node.disk().rot(Arrays.copyOf(value, UNIQUE_BYTES), ForgedValues.weakestByteOf(value));
     }
   }
 

@@ -3,6 +3,8 @@ package org.evbuf.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
@@ -12,10 +14,14 @@ import org.evbuf.protocol.DroppedPuts;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunSettings;
+import org.evbuf.protocol.StoredEvent;
+import org.evbuf.server.inspect.DroppedEvents;
+import org.evbuf.server.inspect.StoredGroups;
 import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.check.Key;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
+import org.evbuf.simulator.load.ForgedValues;
 import org.evbuf.simulator.world.Host;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -74,6 +80,22 @@ class DroppedPutsScenarioTest {
 
     assertThat(dropped()).isEqualTo(new DroppedPuts(1, 0, 0, 0, 0));
     assertThatADumpHasTheValue();
+  }
+
+  @Test
+  void aDumpMarksOneWithAFlippedBitThatXxh3IsBlindTo() {
+    byte[] value = Arrays.copyOf(HexFormat.of().parseHex("b8fe6c3923a44bbe"), 32);
+    putOnTheOwnerAlone(List.of(KEY), value);
+    scenario.pass(5_000);
+    bringBack();
+
+    assertThat(owner.disk().rot(value, ForgedValues.weakestByteOf(value))).isPositive();
+
+    StoredGroups stored =
+        new StoredGroups(owner.disk().durablePart(), scenario.cluster.layout().sizes());
+    DroppedEvents dropped = stored.read(scenario.groupOf(KEY.event())).dropped().orElseThrow();
+    assertThat(dropped.layers().get(0).get(0).read(KEY.subdetector()).condition())
+        .isEqualTo(StoredEvent.Condition.DAMAGED);
   }
 
   @Test

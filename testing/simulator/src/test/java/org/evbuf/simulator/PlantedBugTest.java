@@ -219,7 +219,7 @@ class PlantedBugTest {
             """
             if ($1 != null) {
               long[] hashes = new long[$1.rows().count()];
-              for (int row = 0; row < hashes.length; row++) hashes[row] = $1.rows().hash(row) | 1L;
+              for (int row = 0; row < hashes.length; row++) hashes[row] = $1.rows().checksum(row).commonBits() | 1L;
               return hashes;
             }
             """)),
@@ -306,7 +306,7 @@ class PlantedBugTest {
         new Patch(
             "events.EventIndex",
             END_OF_CONSTRUCTOR,
-            "payloads = new org.evbuf.server.events.Payloads($1, snapshot, clockMs);")),
+            "payloads = new org.evbuf.server.events.Payloads($1, snapshot, clockMs, payloads.checker);")),
     PUTTING_A_COPY_OFF_WHILE_ITS_NODE_IS_STARVED(
         new Catcher(
             UnfitCopiesScenarioTest.class,

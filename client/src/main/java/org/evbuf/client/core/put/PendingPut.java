@@ -7,10 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.evbuf.client.Outage;
 import org.evbuf.client.PutResult;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Checksum;
 import org.evbuf.protocol.FragmentTable;
+import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Sender;
@@ -44,6 +47,9 @@ final class PendingPut {
 
   /** Null if there is no room for it, so that it can only be compared with what is saved. */
   byte @Nullable [] value;
+
+  /** That of its {@link #value}, if it has one. */
+  int crc;
 
   /** Whether an owner has said {@link Reply.Answers#ALIKE}, after which a refusal may mislead. */
   boolean alike;
@@ -88,19 +94,33 @@ final class PendingPut {
     this.onResult = onResult;
   }
 
-  /** The rows of a fragment table. */
+  /** The rows of a question about them, which have just the hashes at any level. */
   static byte[] table(List<PendingPut> puts) {
+    return table(puts, put -> Checksum.ofHash(put.hash));
+  }
+
+  /** They all have their values. */
+  static Fragments fragments(List<PendingPut> puts) {
+    return new Fragments(table(puts, put -> Checksum.of(put.hash, put.crc)), values(puts));
+  }
+
+  private static byte[] table(List<PendingPut> puts, Function<PendingPut, Checksum> checksumOf) {
     byte[] table = new byte[puts.size() * FragmentTable.ROW_BYTES];
     for (int row = 0; row < puts.size(); row++) {
       PendingPut put = puts.get(row);
       FragmentTable.setRow(
-          table, row, put.event, put.subdetector, put.typeNumber, put.length, put.hash);
+          table,
+          row,
+          put.event,
+          put.subdetector,
+          put.typeNumber,
+          put.length,
+          checksumOf.apply(put));
     }
     return table;
   }
 
-  /** The values of the rows of {@link #table}, end to end. */
-  static ByteBuf values(List<PendingPut> puts) {
+  private static ByteBuf values(List<PendingPut> puts) {
     byte[][] values = new byte[puts.size()][];
     int bytes = 0;
     for (int row = 0; row < values.length; row++) {
@@ -162,6 +182,7 @@ final class PendingPut {
             refusals,
             Objects.requireNonNull(onResult));
     copy.value = value;
+    copy.crc = crc;
     copy.typeNumber = typeNumber;
     copy.offered = offered;
     copy.othersCode = Reply.Answers.ELSEWHERE;

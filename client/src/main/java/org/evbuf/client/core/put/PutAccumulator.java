@@ -176,6 +176,7 @@ public final class PutAccumulator implements Relay {
     long hash = FragmentHasher.hash(value, 0, value.length);
     PendingPut put = withHash(readout, run, event, subdetector, type, value.length, hash, onResult);
     put.value = value;
+    put.crc = FragmentHasher.crc(value);
     return put;
   }
 

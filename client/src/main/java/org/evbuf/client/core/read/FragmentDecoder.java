@@ -11,7 +11,7 @@ import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.wire.MalformedException;
 
-/** Copies fragments out of a reply, in order, and checks each against its readout's hash. */
+/** Copies fragments out of a reply, in order, and checks each against its readout's checksum. */
 public final class FragmentDecoder {
   private final FragmentTable rows;
   private final ByteBuf values;
@@ -39,7 +39,7 @@ public final class FragmentDecoder {
       values.readBytes(value);
       Fragment fragment = new Fragment(rows.event(row), rows.subdetector(row), value);
       fragments.add(fragment);
-      if (FragmentHasher.hashOfCopy(value, values, start) != rows.hash(row)) {
+      if (!FragmentHasher.copyMatches(rows.checksum(row), value, values, start)) {
         damaged = fragment;
       }
     }

@@ -2,7 +2,6 @@ package org.evbuf.simulator.check;
 
 import static org.evbuf.simulator.world.Violation.Rule.SAVED_ONCE_ACKNOWLEDGED;
 
-import io.netty.buffer.Unpooled;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -49,7 +48,6 @@ public final class DroppedPutRule implements Network.Tap {
   private final Timeline timeline;
   private final Cluster cluster;
   private final Coverage coverage;
-  private final FragmentHasher hasher = new FragmentHasher();
   private final Map<Host, Long> nextLookUs = new HashMap<>();
   private final Map<Synced, Seen> synced = new LinkedHashMap<>();
 
@@ -141,7 +139,7 @@ public final class DroppedPutRule implements Network.Tap {
     }
     List<PayloadKey> dumped = entry.node.droppedPuts().stream().map(this::keyOf).toList();
     for (PayloadKey fragment : fragments) {
-      if (!resent.contains(fragment) && !dumped.contains(fragment.withoutFingerprint())) {
+      if (!resent.contains(fragment) && !dumped.contains(fragment.commonPart())) {
         throw new Violation(
             SAVED_ONCE_ACKNOWLEDGED,
             "%s synced %s and dropped it, yet neither its group nor its dump has that",
@@ -161,13 +159,13 @@ public final class DroppedPutRule implements Network.Tap {
 
   private PayloadKey keyOf(SimNode.DroppedPut put) {
     int length = put.value().length;
-    long hash = hasher.hash(Unpooled.wrappedBuffer(put.value()), 0, length);
     return new PayloadKey(
-        put.key().run(),
-        put.key().event(),
-        put.key().subdetector(),
-        length,
-        hash,
-        FragmentTable.NO_FINGERPRINT);
+            put.key().run(),
+            put.key().event(),
+            put.key().subdetector(),
+            length,
+            FragmentHasher.checksum(put.value()),
+            FragmentTable.NO_FINGERPRINT)
+        .commonPart();
   }
 }

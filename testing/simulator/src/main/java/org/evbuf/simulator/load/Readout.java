@@ -1,6 +1,5 @@
 package org.evbuf.simulator.load;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -19,8 +18,6 @@ final class Readout {
 
   /** Of the puts in a run with types, which name any of them. */
   private static final double MISTYPED_SHARE = 0.1;
-
-  private static final long XXH3_SECRET = 0xb8fe6c3923a44bbeL;
 
   private record Put(Key key, int largestBytes, int version) {}
 
@@ -107,16 +104,11 @@ final class Readout {
   private static byte[] valueOf(Put put) {
     long seed = (put.key.run() * 31 + put.key.event()) * 31 + put.key.subdetector();
     if (new SeededRandom(~seed).chance(FORGED_SHARE)) {
-      return forged(seed, put.version);
+      return ForgedValues.of(seed, put.version);
     }
     SeededRandom bytes = new SeededRandom(seed * 31 + put.version);
     byte[] value = new byte[bytes.chance(0.05) ? 0 : bytes.between(1, put.largestBytes)];
     bytes.generator().nextBytes(value);
     return value;
-  }
-
-  /** All versions have one hash, which multiplies the second word by the first less its secret. */
-  private static byte[] forged(long seed, int version) {
-    return ByteBuffer.allocate(32).putLong(XXH3_SECRET).putLong(version).putLong(seed).array();
   }
 }

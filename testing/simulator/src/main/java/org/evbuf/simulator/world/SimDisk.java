@@ -274,8 +274,13 @@ public final class SimDisk implements Disk {
 
   /** Flips a bit in each stored copy of these bytes, and says how many there were. */
   public int rot(byte[] sought) {
+    return rot(sought, 0);
+  }
+
+  /** Likewise, so many bytes after the start of each. */
+  public int rot(byte[] sought, int offset) {
     List<Integer> copies = placesOf(sought);
-    copies.forEach(this::flipAt);
+    copies.forEach(place -> flipAt(place + offset));
     return copies.size();
   }
 

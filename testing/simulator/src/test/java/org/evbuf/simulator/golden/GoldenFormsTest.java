@@ -92,7 +92,7 @@ class GoldenFormsTest {
         "spans",
         new EventSpans(List.of(new EventSpans.Span(3, 9), new EventSpans.Span(1L << 50, -1)))
             .packed());
-    fragments();
+    fragments(level);
     stored(level);
     Placement placement = new Placement(7, 64, 24);
     numbers("slots", LongStream.range(0, 60).map(step -> placement.slotOf(step * step * 61)));
@@ -132,7 +132,7 @@ class GoldenFormsTest {
     return runs;
   }
 
-  private void fragments() {
+  private void fragments(int level) {
     int[] lengths = {0, 100, 2_048, 70_000};
     byte[] table = new byte[lengths.length * FragmentTable.ROW_BYTES];
     ByteBuf values = Unpooled.buffer();
@@ -142,8 +142,8 @@ class GoldenFormsTest {
       FragmentTable.setRow(table, row, -1 - row, 300 + row, row, value.length, hash);
       values.writeBytes(value);
     }
-    add("fragment table", table);
     Fragments fragments = new Fragments(table, values);
+    add("fragment table", fragments.at(level).table());
     numbers(
         "fingerprints",
         LongStream.of(new Fingerprinter(5).ofValues(fragments, new FragmentHasher())));
