@@ -4,12 +4,12 @@ Status: open
 
 Harm: stall
 
-Meanwhile: Delete the events that the status names, as [Recovery](../../docs/recovery.md#unreadable-fragments) says.
+Meanwhile: Give up the fragments that the status names, as [Recovery](../../docs/recovery.md#unreadable-fragments) says.
 
 **Found by** a model that audited the journal, as the cost of two earlier fixes ([1](passing-read-error-loses-data.md), [2](drain-leaves-unreadable-copies.md)). A fixer, also a model, showed the lost room in the simulator.
 
 **How it shows.** Every copy of a fragment is unreadable. Its segment of 4 or 13 MB is never freed, so one such fragment in each segment keeps a buffer full. A drain of its nodes fails.
-If the event was kept, archivers claim and release it without end, and its intact fragments reach no file.
+If the event was kept, archivers [store its intact fragments](advice-deletes-intact-fragments.md), and then claim and release it without end.
 
 **Cause.** A read error may pass, so the bytes stay where they are. Room is freed only by the segment, and only a node's own disk has that place.
 

@@ -14,9 +14,17 @@ import org.evbuf.protocol.Runs;
  * @param leaseMs how long the events of an archiver that was killed stay out of reach
  * @param runs the events that it takes
  * @param shipper if there is one, files go to it and don't stay in the folder
+ * @param givesUpDamaged whether it deletes an event with unreadable fragments, once the others are
+ *     in a file
  */
 public record ArchiveOptions(
-    Path out, long fileBytes, long fileMs, int leaseMs, Runs runs, Optional<Shipper> shipper) {
+    Path out,
+    long fileBytes,
+    long fileMs,
+    int leaseMs,
+    Runs runs,
+    Optional<Shipper> shipper,
+    boolean givesUpDamaged) {
   static final long MAX_FILE_BYTES = 512L << 20;
 
   /** Well inside the ten minutes for which the client renews a claim. */
@@ -42,7 +50,7 @@ public record ArchiveOptions(
   }
 
   public ArchiveOptions(Path out, long fileBytes, long fileMs, int leaseMs, Runs runs) {
-    this(out, fileBytes, fileMs, leaseMs, runs, Optional.empty());
+    this(out, fileBytes, fileMs, leaseMs, runs, Optional.empty(), false);
   }
 
   /** Files of up to 128 MiB or 5 s, and leases of 15 s. */
@@ -65,23 +73,28 @@ public record ArchiveOptions(
   }
 
   public ArchiveOptions withFileBytes(long bytes) {
-    return new ArchiveOptions(out, bytes, fileMs, leaseMs, runs, shipper);
+    return new ArchiveOptions(out, bytes, fileMs, leaseMs, runs, shipper, givesUpDamaged);
   }
 
   public ArchiveOptions withFileMs(long ms) {
-    return new ArchiveOptions(out, fileBytes, ms, leaseMs, runs, shipper);
+    return new ArchiveOptions(out, fileBytes, ms, leaseMs, runs, shipper, givesUpDamaged);
   }
 
   public ArchiveOptions withLeaseMs(int ms) {
-    return new ArchiveOptions(out, fileBytes, fileMs, ms, runs, shipper);
+    return new ArchiveOptions(out, fileBytes, fileMs, ms, runs, shipper, givesUpDamaged);
   }
 
   public ArchiveOptions withRuns(Runs only) {
-    return new ArchiveOptions(out, fileBytes, fileMs, leaseMs, only, shipper);
+    return new ArchiveOptions(out, fileBytes, fileMs, leaseMs, only, shipper, givesUpDamaged);
   }
 
   public ArchiveOptions withShipper(Shipper command) {
-    return new ArchiveOptions(out, fileBytes, fileMs, leaseMs, runs, Optional.of(command));
+    return new ArchiveOptions(
+        out, fileBytes, fileMs, leaseMs, runs, Optional.of(command), givesUpDamaged);
+  }
+
+  public ArchiveOptions givingUpDamaged() {
+    return new ArchiveOptions(out, fileBytes, fileMs, leaseMs, runs, shipper, true);
   }
 
   /** The longest that shipping adds to a file. */

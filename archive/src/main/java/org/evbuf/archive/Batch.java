@@ -10,6 +10,19 @@ import org.evbuf.protocol.Runs;
 final class Batch {
   /** Which events share a file. */
   record Key(long run, long runIdentity, String stream) {
+    /**
+     * For the rest of an event with {@link Damage}. Its own streams get it only whole, so that a
+     * reader of those can take any copy of it.
+     */
+    static Key ofDamaged(Grant grant) {
+      return of(grant, DAMAGED);
+    }
+
+    /** Whether the buffer knows the stream, so that a claim can pass over it. */
+    boolean canBeShunned() {
+      return !stream.equals(DAMAGED);
+    }
+
     static Key of(Grant grant, String stream) {
       return new Key(grant.run(), grant.runIdentity(), stream);
     }
@@ -22,6 +35,8 @@ final class Batch {
       return streams.stream().map(stream -> of(grant, stream)).toList();
     }
   }
+
+  static final String DAMAGED = "_damaged";
 
   private static final long PAGE_BYTES = 4 << 20;
 

@@ -43,6 +43,8 @@ final class BatchWriter implements AutoCloseable {
   /** The command runs for one file at a time, so no file could overtake another. */
   private final boolean ships;
 
+  private final boolean givesUpDamaged;
+
   /** For the file that fills, the one that is written, and those of slow streams. */
   private final long mostHeldBytes;
 
@@ -79,6 +81,7 @@ final class BatchWriter implements AutoCloseable {
     this.onFileEnded = onFileEnded;
     leastMs = (long) LEASES_PER_FILE * options.leaseMs() + options.shipTime().toMillis();
     ships = options.shipper().isPresent();
+    givesUpDamaged = options.givesUpDamaged();
     mostHeldBytes = ArchiveOptions.mostHeldBytes(batchBytes, Runtime.getRuntime().maxMemory());
     failed = new FailedStreams(options.fileMs());
     this.files = files;
@@ -122,7 +125,8 @@ final class BatchWriter implements AutoCloseable {
     Stream<Batch> hanging =
         writing.values().stream().filter(file -> file.hung).map(file -> file.batch);
     return Stream.concat(
-        Stream.concat(hanging, queued.stream()).map(Batch::key), failed.resting().stream());
+            Stream.concat(hanging, queued.stream()).map(Batch::key), failed.resting().stream())
+        .filter(Batch.Key::canBeShunned);
   }
 
   boolean isSlow(Batch.Key stream) {
@@ -299,13 +303,30 @@ final class BatchWriter implements AutoCloseable {
       if (!event.onFileEnded(inFile)) {
         continue;
       }
-      if (event.isInAllFiles()) {
+      if (!event.isInAllFiles()) {
+        track(event.claim().release());
+      } else if (!event.damage().exists()) {
+        deletes.add(delete(event));
+      } else if (givesUpDamaged) {
+        reportDamage(event, "they are given up");
         deletes.add(delete(event));
       } else {
+        reportDamage(event, "the event stays in the buffer, as the error may pass");
+        event.damage().onRestStored().run();
         track(event.claim().release());
       }
     }
     return deletes;
+  }
+
+  private static void reportDamage(Event event, String fate) {
+    LOG.warn(
+        "The subdetectors {} of event {} of run {} can't be read. The others are stored in {}, and {}",
+        event.damage().subdetectors(),
+        Long.toUnsignedString(event.grant().event()),
+        event.grant().run(),
+        Batch.DAMAGED,
+        fate);
   }
 
   private static CompletableFuture<Void> all(List<CompletableFuture<Outcome>> calls) {

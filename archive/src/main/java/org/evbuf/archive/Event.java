@@ -9,10 +9,12 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
+import java.util.zip.CRC32C;
 import org.evbuf.client.Claim;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.Fragment;
 import org.evbuf.client.FragmentPage;
+import org.evbuf.protocol.Checksum;
 import org.evbuf.protocol.Description;
 import org.evbuf.protocol.FragmentHasher;
 import org.evbuf.protocol.Grant;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Event implements Row {
   private final Claim claim;
+  private final Damage damage;
   private final FragmentPage held;
   private final @Nullable IntFunction<FragmentPage> pageFrom;
   private final AtomicLong payloadBytes = new AtomicLong();
@@ -42,16 +45,26 @@ final class Event implements Row {
    * @throws IllegalArgumentException if some are unaccounted for
    */
   Event(Claim claim, List<Fragment> fragments) {
-    this(claim, new FragmentPage(fragments, false), null);
+    this(claim, Damage.NONE, fragments);
+  }
+
+  /** Likewise, with all that can be read. */
+  Event(Claim claim, Damage damage, List<Fragment> fragments) {
+    this(claim, damage, new FragmentPage(fragments, false), null);
     checkWhole(fragments.size());
   }
 
   /** {@code pageFrom} waits for a page after those that are held. */
-  Event(Claim claim, FragmentPage held, @Nullable IntFunction<FragmentPage> pageFrom) {
+  Event(
+      Claim claim, Damage damage, FragmentPage held, @Nullable IntFunction<FragmentPage> pageFrom) {
     this.claim = claim;
+    this.damage = damage;
     this.held = held;
     this.pageFrom = pageFrom;
-    files = Batch.Key.allOf(claim.grant());
+    files =
+        damage.exists()
+            ? List.of(Batch.Key.ofDamaged(claim.grant()))
+            : Batch.Key.allOf(claim.grant());
     payloadBytes.set(bytesOf(held.fragments()));
   }
 
@@ -64,13 +77,17 @@ final class Event implements Row {
     return claim.grant();
   }
 
+  Damage damage() {
+    return damage;
+  }
+
   boolean isGiant() {
     return held.more();
   }
 
   /** The same giant, with none of its pages held. */
   Event unread() {
-    Event bare = new Event(claim, new FragmentPage(List.of(), true), pageFrom);
+    Event bare = new Event(claim, damage, new FragmentPage(List.of(), true), pageFrom);
     bare.setBlock(block);
     bare.setDescription(description);
     return bare;
@@ -99,9 +116,9 @@ final class Event implements Row {
     return description;
   }
 
-  /** Nothing if its run has no blocks. */
+  /** Nothing if its run has no blocks, or it is damaged, as no manifest may count it then. */
   Optional<BlockFiles.Block> block() {
-    return block;
+    return damage.exists() ? Optional.empty() : block;
   }
 
   /** The streams that must have it before it is deleted. */
@@ -131,23 +148,38 @@ final class Event implements Row {
   public void writeTo(Sink sink) throws IOException {
     try {
       int count = 0;
+      int next = 0;
       long bytes = 0;
       HashStream64 hash = FragmentHasher.stream();
+      CRC32C crc = new CRC32C();
       hash.putInt(grant().subdetectors()).putByteArray(grant().result());
+      crc.update(grant().result());
       for (FragmentPage page = held; page != null; page = after(page)) {
         for (Fragment fragment : page.fragments()) {
+          markDamage(sink, next, fragment.subdetector());
+          next = fragment.subdetector() + 1;
           sink.accept(fragment.subdetector(), Hdf5Layout.PRESENT, fragment.value());
           hash.putInt(fragment.subdetector()).putByteArray(fragment.value());
+          crc.update(fragment.value());
           count++;
         }
         bytes += bytesOf(page.fragments());
         payloadBytes.accumulateAndGet(bytes, Math::max);
       }
+      markDamage(sink, next, grant().subdetectors());
       checkWhole(count);
-      contentHash = OptionalLong.of(hash.getAsLong());
+      contentHash = OptionalLong.of(Checksum.of(hash.getAsLong(), (int) crc.getValue()).bits());
     } catch (CompletionException | IllegalArgumentException | EvbufException failure) {
       String number = Long.toUnsignedString(grant().event());
       throw new PartialFailure("can't read event " + number + ": " + failure.getMessage(), failure);
+    }
+  }
+
+  private void markDamage(Sink sink, int from, int to) throws IOException {
+    for (int subdetector = from; subdetector < to; subdetector++) {
+      if (damage.subdetectors().get(subdetector)) {
+        sink.accept(subdetector, Hdf5Layout.LACKING, new byte[0]);
+      }
     }
   }
 
@@ -170,11 +202,15 @@ final class Event implements Row {
     }
   }
 
-  /** The event is deleted once the file is durable, so the file must hold all of it. */
+  /** The event is deleted once the file is durable, so the file must account for all of it. */
   private void checkWhole(int fragments) {
     Grant grant = claim.grant();
     int accounted =
-        fragments + grant.missing().length + grant.leftOut().length + grant.freed().length;
+        fragments
+            + damage.subdetectors().cardinality()
+            + grant.missing().length
+            + grant.leftOut().length
+            + grant.freed().length;
     int expected =
         grant
             .triggerType()

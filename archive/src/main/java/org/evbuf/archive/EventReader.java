@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Reads the events whose fragments didn't come with their claims, a few at a time. One that can't
  * be read takes a whole deadline, so a read whose page is late leaves its place to an event that
- * waits. Only the archiver's thread may call it.
+ * waits. Of one that is damaged it then reads the rest. Only the archiver's thread may call it.
  */
 final class EventReader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Archiver.class);
@@ -33,6 +33,9 @@ final class EventReader implements AutoCloseable {
 
   private static final int MOST_WAITING = 32;
 
+  /** Each may hold a fragment. Any further damaged event goes back, and comes again. */
+  private static final int MOST_SEARCHES = 4;
+
   private static final long LEAST_PATIENCE_MS = 150;
 
   /** A page is late after so many times the usual, so that a slow link isn't asked for more. */
@@ -43,8 +46,9 @@ final class EventReader implements AutoCloseable {
 
   /**
    * @param latePageMs what a page of it took that came too late, or 0
+   * @param damage what a search has found, if there has been one
    */
-  private record Turn(Claim claim, long latePageMs) {
+  private record Turn(Claim claim, long latePageMs, Optional<Damage> damage) {
     boolean wasTried() {
       return claim.grant().attempt() > 1;
     }
@@ -52,8 +56,12 @@ final class EventReader implements AutoCloseable {
 
   private record Read(Turn turn, PageReader pages, CompletableFuture<Optional<Event>> event) {}
 
+  private record Search(Claim claim, CompletableFuture<Damage> damage) {}
+
   private final EvbufClient client;
   private final PagePacer pacer = new PagePacer();
+  private final DamageFinder finder;
+  private final List<Search> searches = new ArrayList<>();
   private final Runnable onRead;
   private final Consumer<Event> taker;
   private final Deque<Turn> fresh = new ArrayDeque<>();
@@ -70,12 +78,13 @@ final class EventReader implements AutoCloseable {
     this.client = client;
     this.onRead = onRead;
     this.taker = taker;
+    finder = new DamageFinder(client, pacer);
   }
 
   void add(Claim claim) {
-    Turn turn = new Turn(claim, 0);
+    Turn turn = new Turn(claim, 0, Optional.empty());
     if (claim.grant().inline()) {
-      orRelease(claim, () -> new Event(claim, claim.fragments().join())).ifPresent(taker);
+      orSearch(turn, () -> new Event(claim, claim.fragments().join())).ifPresent(taker);
     } else if (!turn.wasTried() || tried.size() < MOST_WAITING) {
       queueOf(turn).add(turn);
     } else {
@@ -92,6 +101,7 @@ final class EventReader implements AutoCloseable {
   void advance() {
     takeEnded(reads);
     takeEnded(setAside);
+    takeEndedSearches();
     if (!fresh.isEmpty() || !tried.isEmpty()) {
       setLateAside();
     }
@@ -113,15 +123,27 @@ final class EventReader implements AutoCloseable {
     for (Read read : List.copyOf(from)) {
       if (read.event.isDone()) {
         from.remove(read);
-        orRelease(read.turn.claim, read.event::join)
+        orSearch(read.turn, read.event::join)
             .ifPresent(event -> event.ifPresentOrElse(taker, () -> readAgain(read)));
+      }
+    }
+  }
+
+  private void takeEndedSearches() {
+    for (Search search : List.copyOf(searches)) {
+      if (search.damage.isDone()) {
+        searches.remove(search);
+        orElse(search.damage::join, failure -> release(search.claim, failure))
+            .map(damage -> new Turn(search.claim, 0, Optional.of(damage)))
+            .ifPresent(turn -> queueOf(turn).addFirst(turn));
       }
     }
   }
 
   /** With more patience each time, so an event that is only slow gets through. */
   private void readAgain(Read late) {
-    queueOf(late.turn).addFirst(new Turn(late.turn.claim, late.pages.lastPageMs()));
+    queueOf(late.turn)
+        .addFirst(new Turn(late.turn.claim, late.pages.lastPageMs(), late.turn.damage));
   }
 
   private void setLateAside() {
@@ -140,22 +162,44 @@ final class EventReader implements AutoCloseable {
             client,
             pacer,
             turn.claim,
+            turn.damage.orElse(Damage.NONE),
             ms -> usualPageMs.updateAndGet(usual -> usual + (ms - usual) / PAGES_AVERAGED));
     CompletableFuture<Optional<Event>> event = pages.read();
     reads.add(new Read(turn, pages, event));
     var unused = event.whenComplete((read, failure) -> onRead.run());
   }
 
-  private static <T> Optional<T> orRelease(Claim claim, Supplier<T> read) {
+  private <T> Optional<T> orSearch(Turn turn, Supplier<T> read) {
+    return orElse(
+        read,
+        failure -> {
+          if (DamageFinder.showsDamage(failure)
+              && turn.damage.isEmpty()
+              && searches.size() < MOST_SEARCHES
+              && !finder.hasStoredRestOf(turn.claim.grant())) {
+            CompletableFuture<Damage> damage = finder.search(turn.claim);
+            searches.add(new Search(turn.claim, damage));
+            var unused = damage.whenComplete((found, failed) -> onRead.run());
+          } else {
+            release(turn.claim, failure);
+          }
+        });
+  }
+
+  private static <T> Optional<T> orElse(Supplier<T> read, Consumer<RuntimeException> onFailure) {
     try {
       return Optional.of(read.get());
     } catch (CompletionException | IllegalArgumentException failure) {
       if (failure.getCause() instanceof Error error) {
         throw error;
       }
-      release(claim, String.valueOf(failure.getMessage()));
+      onFailure.accept(failure);
       return Optional.empty();
     }
+  }
+
+  private static void release(Claim claim, RuntimeException failure) {
+    release(claim, String.valueOf(failure.getMessage()));
   }
 
   /** The buffer backs off an event that keeps being released. */
@@ -173,11 +217,10 @@ final class EventReader implements AutoCloseable {
   @Override
   public void close() {
     Stream<Turn> begun = Stream.concat(reads.stream(), setAside.stream()).map(Read::turn);
+    Stream<Claim> unread =
+        Stream.of(fresh.stream(), tried.stream(), begun).flatMap(turns -> turns.map(Turn::claim));
     List<CompletableFuture<Outcome>> answers =
-        Stream.of(fresh.stream(), tried.stream(), begun)
-            .flatMap(turns -> turns)
-            .map(turn -> turn.claim.giveBack())
-            .toList();
+        Stream.concat(unread, searches.stream().map(Search::claim)).map(Claim::giveBack).toList();
     answers.forEach(CompletableFuture::join);
   }
 }

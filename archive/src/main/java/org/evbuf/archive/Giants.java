@@ -37,7 +37,8 @@ final class Giants implements AutoCloseable {
   /** The streams of which more claims would only wait. */
   Stream<Batch.Key> streamsBehind() {
     Stream<Waiting> crowd = waiting.size() < MOST_WAITING ? Stream.empty() : waiting.stream();
-    return Stream.concat(writer.streamsBehind(), crowd.map(this::slowestStreamOf));
+    return Stream.concat(
+        writer.streamsBehind(), crowd.map(this::slowestStreamOf).filter(Batch.Key::canBeShunned));
   }
 
   private Batch.Key slowestStreamOf(Waiting giant) {

@@ -40,8 +40,10 @@ final class Hdf5Layout {
   static final byte NOT_IN_TYPE = 6;
   static final String TYPES = "type";
 
-  // Only a dump has these two states, and this dataset.
+  /** It was saved, but a dump's node lacks it, or an archiver could read no copy. */
   static final byte LACKING = 3;
+
+  // Only a dump has this state, and this dataset.
   static final byte DAMAGED = 4;
   static final String UNCONFIRMED = "unconfirmed";
 

@@ -19,6 +19,8 @@ final class PageReader {
   private final EvbufClient client;
   private final PagePacer pacer;
   private final Claim claim;
+  private final Damage damage;
+  private final Selection selection;
   private final LongConsumer onPageMs;
   private final List<Fragment> held = new ArrayList<>();
   private volatile long askedNanos;
@@ -32,10 +34,13 @@ final class PageReader {
   private boolean setAside;
 
   /** {@code onPageMs} hears how long each page took, on the client's thread. */
-  PageReader(EvbufClient client, PagePacer pacer, Claim claim, LongConsumer onPageMs) {
+  PageReader(
+      EvbufClient client, PagePacer pacer, Claim claim, Damage damage, LongConsumer onPageMs) {
     this.pacer = pacer;
     this.client = client;
     this.claim = claim;
+    this.damage = damage;
+    selection = damage.restOf(claim.grant());
     this.onPageMs = onPageMs;
   }
 
@@ -73,7 +78,7 @@ final class PageReader {
       // The client renews a claim for ten minutes, and a giant may take longer.
       var unused = claim.renew();
     }
-    return client.readPage(claim.run(), claim.event(), claim.token(), Selection.ALL, subdetector);
+    return client.readPage(claim.run(), claim.event(), claim.token(), selection, subdetector);
   }
 
   private synchronized CompletableFuture<Optional<Event>> onPage(FragmentPage page) {
@@ -98,8 +103,11 @@ final class PageReader {
         Optional.of(
             giant
                 ? new Event(
-                    claim, new FragmentPage(fragments, true), first -> pageFrom(first).join())
-                : new Event(claim, fragments)));
+                    claim,
+                    damage,
+                    new FragmentPage(fragments, true),
+                    first -> pageFrom(first).join())
+                : new Event(claim, damage, fragments)));
   }
 
   private long waitedMs() {

@@ -39,6 +39,7 @@ final class StoredStreams {
   }
 
   synchronized void forget(Grant grant) {
+    hashes.remove(new Copy(Batch.Key.ofDamaged(grant), grant.event()));
     Batch.Key.allOf(grant).forEach(stream -> hashes.remove(new Copy(stream, grant.event())));
   }
 }

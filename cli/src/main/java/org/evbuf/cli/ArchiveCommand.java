@@ -84,6 +84,12 @@ final class ArchiveCommand extends ClientCommand {
       description = "Kill that command after this long. Default: 120s.")
   Duration shipTimeout = Shipper.DEFAULT_TIMEOUT;
 
+  @Option(
+      names = "--give-up-damaged",
+      description =
+          "Delete an event with unreadable fragments too, once its others are in a file of _damaged.")
+  boolean giveUpDamaged;
+
   private @Nullable Mover mover;
 
   @Mixin final MetricsPort metricsPort = new MetricsPort();
@@ -192,6 +198,7 @@ final class ArchiveCommand extends ClientCommand {
     options = fileBytes == null ? options : options.withFileBytes(fileBytes);
     options = fileTime == null ? options : options.withFileMs(fileTime.toMillis());
     options = ship == null ? options : options.withShipper(new Shipper(ship, shipTimeout));
+    options = giveUpDamaged ? options.givingUpDamaged() : options;
     Archiver archiver = new Archiver(client, options);
     mover = moveTo == null ? null : Mover.between(out, moveTo);
     CompletableFuture<Boolean> finished = new CompletableFuture<>();

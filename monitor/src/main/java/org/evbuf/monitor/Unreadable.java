@@ -16,7 +16,7 @@ import org.evbuf.protocol.NodeReport;
  */
 public record Unreadable(int group, List<String> events, List<String> keptOn) {
   public static final String ADVICE =
-      "Mend the disks, as the copies are read again, and start any node that is down, as it may have a good one. To give the events up, claim and delete them: see \"Unreadable fragments\" in docs/recovery.md.";
+      "Mend the disks, as the copies are read again, and start any node that is down, as it may have a good one. To give those fragments up, keep their events and run evbuf archive --give-up-damaged, which first stores the others: see \"Unreadable fragments\" in docs/recovery.md.";
 
   public static List<Unreadable> in(List<NodeReport> up) {
     Map<Integer, Unreadable> groups = new TreeMap<>();
