@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import org.evbuf.protocol.Tokens;
 import org.evbuf.protocol.wire.Release;
 import org.evbuf.server.store.Item;
+import org.jspecify.annotations.Nullable;
 
 /** The group's two sequences, its time and level, and the oldest map that its owner may go by. */
 final class Counters extends Item {
@@ -23,11 +24,19 @@ final class Counters extends Item {
 
   Outages outages = Outages.NONE;
 
+  /** What a new owner's first entry will make of them, until that is applied. It is not saved. */
+  @Nullable Outages comingOutages;
+
   /** See {@link Command.RequireMap}. */
   long leastMapVersion;
 
   /** Stored in the top 16 bits of {@link #claims}, which never reaches them. */
   int tokenTag;
+
+  /** See {@link Outages#backdated}. */
+  long backdated(long logMs) {
+    return (comingOutages == null ? outages : comingOutages).backdated(logMs);
+  }
 
   long nextToken(int group) {
     claims++;

@@ -97,7 +97,7 @@ final class EventQueue {
 
   /** When it joined its queue in log time, less the outages since and its run's head start. */
   long turnMs(Event event) {
-    return counters.outages.backdated(event.sinceMs) - event.run.config().settings().headStartMs();
+    return counters.backdated(event.sinceMs) - event.run.config().settings().headStartMs();
   }
 
   private boolean goesBefore(Event event, Event other) {

@@ -51,6 +51,7 @@ final class LogClock implements LongSupplier {
   /** A new owner's first entry has been applied, which no earlier entry helps to date. */
   void onResumed(Outages outages) {
     counters.outages = outages;
+    counters.comingOutages = null;
     lastEntryMs = localMs();
   }
 

@@ -93,6 +93,7 @@ public final class OwnerState {
     recentOrders = RecentOrders.ofEvents(node.clockMs().getAsLong());
     selector = new ClaimSelector(replica.events());
     timers = new Timers(replica.events(), store.sizes().stepEvents());
+    selector.expect(timers.resumption());
     timers.followLevel(store.log()::level);
     timers.followShares(peers.shares::fullForMs);
     shareCredit = new ShareCredit(likelySharePermille);

@@ -77,6 +77,20 @@ public class HeadStartScenarioTest {
     assertThat(filterOne()).as("the run that goes first").isEqualTo(RUN);
   }
 
+  /** The express event's turn comes after the outage, and no entry comes before the claim. */
+  @Test
+  void soItDoesInANewOwnersFirstClaim() {
+    start(3, RunSettings.of(1).withHeadStartMs(5_000).withClaimAfterMs(100));
+    scenario.save(0);
+    saveExpress(expressEventsBesideEvent0().findFirst().orElseThrow());
+    scenario.cluster.nodes().forEach(SimNode::kill);
+    scenario.pass(20_000);
+    scenario.cluster.nodes().forEach(SimNode::start);
+    scenario.passUntil(() -> scenario.cluster.ownerOf(scenario.groupOf(0)).isPresent());
+    scenario.pass(200);
+    assertThat(filterOne()).as("the run that goes first").isEqualTo(RUN);
+  }
+
   /** The second start finds the first outage in a checkpoint or in the log. */
   @ParameterizedTest
   @CsvSource({"50000, false", "90000, true"})
