@@ -35,16 +35,16 @@ public final class StoredGroups {
    * @param dropped the puts and keeps that it has dropped from the group's log
    * @param damage why the events are not all there, or empty
    * @param receipt what a dump of them earns
-   * @param committed how far its log is known to have committed
+   * @param committed the places in its log that are known to be committed
    */
   public record Group(
       Optional<StoredEvents> events,
       Optional<DroppedEvents> dropped,
       String damage,
       DumpReceipt receipt,
-      Position committed) {
+      List<Position> committed) {
     private static Group unreadable(String damage) {
-      return new Group(Optional.empty(), Optional.empty(), damage, DumpReceipt.NONE, Position.NONE);
+      return new Group(Optional.empty(), Optional.empty(), damage, DumpReceipt.NONE, List.of());
     }
   }
 
@@ -131,7 +131,7 @@ public final class StoredGroups {
     StoredEvents events = own.events.orElse(null);
     return events == null
         ? !isListed() || groups.contains(losses.group())
-        : (losses.forks().stream().anyMatch(fork -> fork.leftOut(own.committed))
+        : (losses.forks().stream().anyMatch(fork -> own.committed.stream().anyMatch(fork::leftOut))
             || losses.fragments().stream()
                 .anyMatch(lost -> events.hasIntact(lost.run(), lost.event(), lost.subdetector())));
   }

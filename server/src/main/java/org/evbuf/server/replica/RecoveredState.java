@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.server.config.DumpReceipt;
 import org.evbuf.server.controller.MapMachine;
@@ -163,11 +164,11 @@ public final class RecoveredState {
     return strays.computeIfAbsent(group, first -> new StrayEntries());
   }
 
-  /** How far a group is known to have committed. After damage the true term may be later. */
-  public RaftState.Position committed(int group) {
+  /** How far a group has committed by its replayed log, and by the entries beyond any damage. */
+  public List<RaftState.Position> committed(int group) {
     RaftLog<StoredEntry> log = replicaOf(group, RaftState.BLANK).raft.log();
-    return new RaftState.Position(
-        Math.max(log.commit(), straysOf(group).commit()), log.termAt(log.commit()));
+    RaftState.Position replayed = new RaftState.Position(log.commit(), log.termAt(log.commit()));
+    return Stream.concat(Stream.of(replayed), straysOf(group).commitsAfter(log.commit())).toList();
   }
 
   /** Once the log is replayed: a group's entries that the disk has and that are not applied. */

@@ -1,9 +1,12 @@
 package org.evbuf.server.replica;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.evbuf.server.raft.RaftLog;
+import org.evbuf.server.raft.RaftState.Position;
 
 /**
  * A group's intact entries that a rescue has found beyond damage. They are never applied, since
@@ -11,7 +14,7 @@ import org.evbuf.server.raft.RaftLog;
  */
 final class StrayEntries {
   private final NavigableMap<Long, StoredEntry> byIndex = new TreeMap<>();
-  private long commit;
+  private final List<Position> commits = new ArrayList<>();
 
   /** Whether the damage can have hidden nothing between the log's last entry and this one. */
   static boolean continues(RaftLog<?> log, LogRecord.AnyEntry head) {
@@ -20,12 +23,17 @@ final class StrayEntries {
 
   void add(LogRecord.AnyEntry head, StoredEntry entry) {
     add(head.index(), entry);
-    commit = Math.max(commit, head.commit());
+    if (commits.isEmpty() || head.commit() > commits.get(commits.size() - 1).index()) {
+      commits.add(new Position(head.commit(), head.term()));
+    }
   }
 
-  /** The highest index that any of them knew to be committed. */
-  long commit() {
-    return commit;
+  /**
+   * What they knew to be committed beyond this index, each with the term of the owner that first
+   * said so. The committed entry is in that owner's log, so its own term is no later.
+   */
+  Stream<Position> commitsAfter(long index) {
+    return commits.stream().filter(commit -> commit.index() > index);
   }
 
   private void add(long index, StoredEntry entry) {

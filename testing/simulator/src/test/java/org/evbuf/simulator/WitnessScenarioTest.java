@@ -234,6 +234,46 @@ public class WitnessScenarioTest {
     assertThat(scenario.scanAll().value()).hasSize(1);
   }
 
+  /** The damage hides the change of term, and what was committed after it is still readable. */
+  @Test
+  void aDiskThatFollowedTheForkAndIsDamagedBeforeItRejoinsEmpty() {
+    Group group = new Group(1, 5);
+    Scenario scenario = group.scenario;
+    List<SimNode> followers = scenario.followersOf(0);
+    // It stays up, and all that follows lies between two of its checkpoints.
+    SimNode damaged = followers.get(0);
+    long witnessId = group.witness.report().id();
+    List<SimNode> rebooted = followers.subList(1, followers.size());
+    scenario.pass(12_000);
+    // Its values are empty, since fetching a late copy would call for a checkpoint.
+    assertThat(scenario.put(1, 0, new byte[0])).isEqualTo(Answer.SAVED);
+    scenario.pass(100);
+    RunSettings marked = RunSettings.of(1).withStages(List.of("before-the-fork"));
+    scenario.simulation.insist(
+        () -> scenario.simulation.operator().openRun(Scenario.RUN + 1, marked));
+    group.witness.cutPower();
+    rebooted.forEach(SimNode::cutPower);
+    rebooted.forEach(SimNode::start);
+    scenario.passUntil(() -> !scenario.awaited().isEmpty());
+    for (SimNode node : followers) {
+      node.replicas().forEach(replica -> replica.rollbackGuard().giveUpOn(witnessId));
+    }
+    scenario.passUntil(() -> scenario.cluster.ownerOf(scenario.groupOf(0)).isPresent());
+    for (long event = 2; event < 4; event++) {
+      assertThat(scenario.put(event, 0, new byte[0])).isEqualTo(Answer.SAVED);
+    }
+    scenario.pass(100);
+    long identity = damaged.report().id();
+
+    damaged.kill();
+    damaged.disk().rot(bytes("before-the-fork"));
+    damaged.start();
+    assertThat(damaged.report().replicas()).as("it distrusts its disk").isEmpty();
+    scenario.pass(WAIT_MS);
+
+    assertThat(damaged.report().id()).as("its identity").isNotEqualTo(identity);
+  }
+
   @Test
   void aWitnessThatLosesItsDiskHoldsUpNoneWhoseProcessesMerelyRestarted() {
     UncommittedTail fault = new UncommittedTail(3, SimNode::kill);
