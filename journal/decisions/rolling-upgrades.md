@@ -40,7 +40,7 @@ After a trial freeze, each of these failed its test: a renamed component, anothe
 
 ## The package
 
-dpkg deletes the old release's jars, and a running server needs them to load classes and to restart a node. A package for each version would leave the old ones to the operator. So programs run from a copy under `/opt`, and each installation removes the copies that nothing runs from. That is also the tarball's layout, so both have the same units.
+dpkg deletes the old release's jars, and a running server needs them to load classes and to restart a node. A package for each version would leave the old ones to the operator. So programs run from a copy under `/opt`, and each installation removes [its own files](../bugs/package-deletes-others-files.md) from the copies that [nothing uses](../bugs/package-deletes-a-java-programs-release.md). That is also the tarball's layout, so both have the same units.
 
 ## What was checked
 
@@ -48,7 +48,7 @@ All on four cores of a busy machine, against a level 15 that `NextRelease` build
 
 - `UpgradeIT`: three servers with four nodes go forward, with the command killed on the way, then back, forward and through `finalize`. The load is about 110 events/s, and puts are not timed. A release with a rule that lacks its gate is stopped before the last server.
 - The audit, once, with three nodes and `--faults KILL_ONE,PAUSE,ROLL_BACK --upgrade-to`: 12 steps in 329 s, and no violation. Its reboots take the marker, but keep unsynced writes.
-- `PackagesIT` installs into a root of its own, and runs the units' commands. The units pass `systemd-analyze verify`, but have not run under systemd.
+- `UnitsIT` installs the package under a real systemd, and takes three servers through `cluster upgrade` and `finalize`.
 - Zones that go together need 20 nodes or more. Only the choice of them was tested.
 
 ## Between two real releases

@@ -2,6 +2,7 @@ package org.evbuf.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -104,6 +105,11 @@ final class Shell implements AutoCloseable {
     for (String each : folders) {
       evbuf("mark-volume --trial " + each).ok();
     }
+  }
+
+  /** Skips the test if this script fails, except in CI, which must have all that tests need. */
+  void require(String check) throws IOException, InterruptedException {
+    assumeTrue(System.getenv("CI") != null || run("sh", "-c", check).code() == 0, check);
   }
 
   Job background(String line) throws IOException, InterruptedException {
