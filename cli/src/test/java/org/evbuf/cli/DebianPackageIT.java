@@ -39,7 +39,7 @@ class DebianPackageIT {
 
   @Test
   void thePackageRunsTheMainJobAndLeavesNothing() throws Exception {
-    machine.install("evbuf.deb");
+    assertThat(machine.install("evbuf.deb")).doesNotContain("evbuf: ");
 
     machine.run("id evbuf; test -f /opt/evbuf/docs/install.md; test ! -e /opt/evbuf/journal");
     assertThat(machine.attempt("evbuf demo").out())
