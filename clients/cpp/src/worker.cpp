@@ -29,6 +29,9 @@ constexpr int kStallsRemembered = 12;
 // A gateway that returns after four fifths of a lease must be reached within a tenth of one.
 constexpr int kDialsPerLease = 20;
 
+// No claim has this token. Its outcome is the refusal that has stopped the gateway's loop.
+constexpr Token kLoopsToken = 0;
+
 // A claim, from its arrival until on_outcome has returned.
 struct Hold {
   Run run;
@@ -103,7 +106,8 @@ class Worker::Loop {
   Loop(const Options& connection, std::int64_t name, Handler handler, WorkerOptions options)
       : handler_(std::move(handler)),
         options_(std::move(options)),
-        open_command_(open_command(options_, name, connection.timeout)),
+        timeout_(connection.timeout),
+        open_command_(open_command(options_, name, timeout_)),
         news_link_(connection, {}, options_.lease / kDialsPerLease),
         tell_link_(connection, {}, options_.lease / kDialsPerLease) {
     if (options_.slots < 1) throw std::invalid_argument("a worker needs a slot or more");
@@ -128,28 +132,35 @@ class Worker::Loop {
 
   // Without the mutex, which the thread that a signal has interrupted may hold.
   void stop() {
+    Deadline never = Deadline::max();
+    give_up_at_.compare_exchange_strong(never, deadline_in(timeout_));
     stopping_ = true;
     more_to_tell_.notify_all();
+    next_may_go_on_.notify_all();
   }
 
   bool stopping() const { return stopping_; }
 
   void wait() {
+    if (serves_ == this) throw std::logic_error("a worker's own threads can't wait for its end");
     const std::lock_guard joining(joining_);
     for (std::thread& thread : std::exchange(threads_, {})) thread.join();
     const std::lock_guard lock(mutex_);
-    throw_failure();
+    if (!failure_thrown_) throw_failure();
   }
 
   std::optional<Claim> next(Deadline deadline) {
-    std::unique_lock lock(mutex_);
-    const bool came = event_came_.wait_until(lock, deadline, [&] {
+    std::optional<Claim> claim;
+    next_may_go_on_.wait_until(deadline, [&] {
+      const std::lock_guard lock(mutex_);
+      throw_failure();
       give_back_untaken();
-      return !unstarted_.empty() || stopping_ || ended_;
+      if (stopping_) return true;
+      set_paused(false);
+      if (!unstarted_.empty() && running_ < options_.slots) claim = begin();
+      return claim.has_value();
     });
-    if (came && !unstarted_.empty()) return begin();
-    throw_failure();
-    return std::nullopt;
+    return claim;
   }
 
   void done(Action verdict) {
@@ -157,11 +168,12 @@ class Worker::Loop {
     const std::lock_guard lock(mutex_);
     const auto found = holds_.find(verdict.token);
     if (found == holds_.end() || !found->second.begun || found->second.verdict ||
-        found->second.event != verdict.event) {
+        found->second.run != verdict.run || found->second.event != verdict.event) {
       throw std::invalid_argument("event " + std::to_string(verdict.event) +
                                   " has had its verdict, or isn't from this source");
     }
     finish(found->first, std::move(verdict));
+    if (!unstarted_.empty() && running_ + 1 == options_.slots) next_may_go_on_.notify_all();
   }
 
   // A source's events that lack a verdict are released, as after a handler's failure.
@@ -184,6 +196,7 @@ class Worker::Loop {
   // Starts a thread that takes this step until it returns false.
   void repeat(bool (Loop::*step)()) {
     threads_.emplace_back([this, step] {
+      serves_ = this;
       while ((this->*step)()) continue;
     });
   }
@@ -195,8 +208,7 @@ class Worker::Loop {
       step();
     } catch (...) {
       const std::lock_guard lock(mutex_);
-      if (!failure_) failure_ = std::current_exception();
-      stop();
+      fail(std::current_exception());
     }
   }
 
@@ -233,8 +245,9 @@ class Worker::Loop {
   // Whether it is stopping, and has nothing more to hope for from the gateway.
   bool is_over() {
     const std::lock_guard lock(mutex_);
-    if (!stop_told_) return false;
-    const bool late = Clock::now() > give_up_at_;
+    if (!stopping_) return false;
+    give_back_untaken();
+    const bool late = Clock::now() > give_up_at_.load();
     return (late || loop_ == 0) && std::all_of(holds_.begin(), holds_.end(), [&](const auto& each) {
              return each.second.answered || (late && each.second.verdict);
            });
@@ -277,8 +290,11 @@ class Worker::Loop {
     const bool recalled = text_of(at(*news, 2)) == "RECALL";
     std::vector<Claim> claims = claims_of(at(*news, recalled ? 3 : 2), news);
     const std::lock_guard lock(mutex_);
+    std::optional<Refused> refusal;
     for (std::size_t i = 0; i < outcomes.elements; i += 2) {
-      answer(id_of(at(outcomes, i)), outcome_of(at(outcomes, i + 1)));
+      const Token token = id_of(at(outcomes, i));
+      if (token == kLoopsToken) refusal.emplace(outcome_of(at(outcomes, i + 1)));
+      answer(token, outcome_of(at(outcomes, i + 1)));
     }
     for (Claim& claim : claims) {
       holds_.emplace(claim.token, Hold{claim.run, claim.event});
@@ -287,16 +303,20 @@ class Worker::Loop {
     }
     if (recalled) give_back_surplus();
     give_back_untaken();
+    if (!claims.empty() && running_ < options_.slots) next_may_go_on_.notify_all();
+    if (!refusal) return;
+    if (retryable(refusal->answer())) throw *refusal;
+    fail(std::make_exception_ptr(*refusal));
   }
 
   void end() {
     const std::lock_guard lock(mutex_);
     ended_ = true;
+    stop();
     give_back_untaken();
     for (auto each = holds_.begin(); each != holds_.end();) give_up((each++)->first);
     event_came_.notify_all();
     outcome_came_.notify_one();
-    more_to_tell_.notify_all();
   }
 
   bool handle_next() {
@@ -342,11 +362,7 @@ class Worker::Loop {
   bool tell_next() {
     more_to_tell_.wait_until(deadline_in(heartbeat_), [&] {
       const std::lock_guard lock(mutex_);
-      if (stopping_ && !std::exchange(stop_told_, true)) {
-        give_up_at_ = deadline_in(news_link_.options().timeout);
-        tell("STOP");
-        event_came_.notify_all();
-      }
+      if (stopping_ && !std::exchange(stop_told_, true)) tell("STOP");
       give_back_untaken();
       return ended_ || (loop_ != 0 && !untold_.empty());
     });
@@ -355,11 +371,15 @@ class Worker::Loop {
     const std::int64_t loop = loop_;
     if (ended_ || loop == 0) return !ended_;
     if (untold_.empty()) tell("ALIVE");
-    const std::vector<News> news = std::exchange(untold_, {});
+    std::vector<News> news = std::exchange(untold_, {});
+    // It leads every batch, so it precedes the give-backs, and no lost or late one is the last
+    // word.
+    const std::size_t leading = paused_.has_value();
+    if (leading) news.emplace(news.begin(), std::string_view(*paused_ ? "PAUSE" : "RESUME"));
     lock.unlock();
     const std::vector<Outcome> outcomes = send(loop, news);
     std::vector<News> again;
-    for (std::size_t i = 0; i < news.size(); i++) {
+    for (std::size_t i = leading; i < news.size(); i++) {
       const auto* verdict = std::get_if<Action>(&news[i]);
       if (retryable(outcomes[i].answer)) {
         note_trouble(outcomes[i].message);
@@ -402,7 +422,21 @@ class Worker::Loop {
   // The rest need the mutex held.
 
   void throw_failure() {
-    if (failure_) std::rethrow_exception(std::exchange(failure_, nullptr));
+    if (!failure_) return;
+    failure_thrown_ = true;
+    std::rethrow_exception(failure_);
+  }
+
+  void fail(std::exception_ptr failure) {
+    if (!failure_) failure_ = std::move(failure);
+    stop();
+  }
+
+  void set_paused(bool paused) {
+    if (paused_.value_or(false) == paused) return;
+    paused_ = paused;
+    tell("ALIVE");
+    if (paused) next_may_go_on_.notify_all();  // A thread that waits there ends the pause.
   }
 
   Claim begin() {
@@ -419,7 +453,7 @@ class Worker::Loop {
     tell(*verdict);
     holds_.at(token).verdict = std::move(verdict);
     holds_.at(token).since = Clock::now();
-    give_up_at_ = deadline_in(news_link_.options().timeout);
+    if (stopping_) give_up_at_ = deadline_in(timeout_);
     if (ended_) give_up(token);
   }
 
@@ -429,6 +463,7 @@ class Worker::Loop {
     tell(hold.verdict.emplace(Action::Kind::give_back, claim));
   }
 
+  // Only events that wait are surplus, as no more begin than there are slots.
   void give_back_surplus() {
     for (; running_ + unstarted_.size() > options_.slots; unstarted_.pop_back()) {
       give_back(unstarted_.back());
@@ -436,12 +471,18 @@ class Worker::Loop {
   }
 
   // Another worker may have time for a source's events, and their longest hold must not end here.
+  // The program may hang, so nothing is claimed until it calls next again.
   void give_back_untaken() {
     if (handler_) return;
-    const auto longest_wait = std::min(options_.lease, options_.longest_hold / 2);
+    // A claim lasts for its lease, however short the longest hold is.
+    const auto lasts = std::max(options_.lease, options_.longest_hold);
+    const auto longest_wait = std::min(options_.lease, lasts / 2);
     for (; !unstarted_.empty(); unstarted_.pop_front()) {
       const auto waited = Clock::now() - holds_.at(unstarted_.front().token).since;
-      if (!stopping_ && !ended_ && waited <= longest_wait) return;
+      if (!stopping_) {
+        if (waited <= longest_wait) return;
+        set_paused(true);
+      }
       give_back(unstarted_.front());
     }
   }
@@ -481,9 +522,12 @@ class Worker::Loop {
     if (ended_) outcome_came_.notify_one();
   }
 
+  static inline thread_local const Loop* serves_ = nullptr;  // The loop that started this thread.
+
   const pid_t process_ = getpid();
   const Handler handler_;
   WorkerOptions options_;
+  const std::chrono::milliseconds timeout_;
   const std::string open_command_;
   Link news_link_;
   Link tell_link_;
@@ -492,6 +536,7 @@ class Worker::Loop {
   std::condition_variable event_came_;
   std::condition_variable outcome_came_;
   Wakeup more_to_tell_;
+  Wakeup next_may_go_on_;
   std::map<Token, Hold> holds_;
   std::deque<Claim> unstarted_;
   std::size_t running_ = 0;
@@ -500,7 +545,8 @@ class Worker::Loop {
   std::atomic<std::int64_t> loop_{0};  // The gateway's number for it, or 0 while none is open.
   std::atomic<std::chrono::milliseconds> heartbeat_{1h};
   std::atomic<bool> stopping_{false};
-  Deadline give_up_at_ = Deadline::max();
+  std::atomic<Deadline> give_up_at_{Deadline::max()};
+  std::optional<bool> paused_;  // Empty until a source's first pause.
   Deadline awake_at_ = Clock::now();
   Deadline stalled_at_;
   std::chrono::milliseconds stall_{0};
@@ -508,6 +554,7 @@ class Worker::Loop {
   bool ended_ = false;
   std::string trouble_;
   std::exception_ptr failure_;
+  bool failure_thrown_ = false;
 
   std::mutex joining_;
   std::vector<std::thread> threads_;

@@ -2,6 +2,7 @@
 
 from evbuf._busy_watch import BusyWatch
 from evbuf._client import Client
+from evbuf._source import Source
 from evbuf._values import (
     Action,
     Answer,
@@ -23,7 +24,7 @@ from evbuf._values import (
     TypeLedger,
     UnclosedWriter,
 )
-from evbuf._worker import Source, Worker
+from evbuf._worker import Worker
 from evbuf._writer import Writer
 
 __all__ = [

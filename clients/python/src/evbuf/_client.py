@@ -11,8 +11,10 @@ from typing import TYPE_CHECKING, Any
 
 from evbuf._busy_watch import BusyWatch, ask_busy
 from evbuf._link import Link, PasswordFile, checked
+from evbuf._loop import LoopOptions, OnVerdict, log_refusal
 from evbuf._resp import outcome_of, outcomes_of, put_command
 from evbuf._socket import is_path
+from evbuf._source import Source
 from evbuf._values import (
     Action,
     BlockLedger,
@@ -29,15 +31,7 @@ from evbuf._values import (
     TypeLedger,
     UnclosedWriter,
 )
-from evbuf._worker import (
-    Handler,
-    OnError,
-    OnVerdict,
-    Source,
-    Worker,
-    log_error,
-    log_refusal,
-)
+from evbuf._worker import Handler, OnError, Worker, log_error
 from evbuf._writer import OnOutcome, Writer
 
 if TYPE_CHECKING:
@@ -211,7 +205,8 @@ class Client:
         if not callable(handler):
             raise TypeError(f"a worker needs a handler, not {handler!r}")
         options = _claim_options(self.worker, lease_ms, subdetectors, kept, run, stage, types)
-        return self._loop(handler, slots, options, lease_ms, longest_hold_ms, on_outcome, on_error)
+        loop = self._loop(slots, options, lease_ms, longest_hold_ms, on_outcome)
+        return Worker(loop, handler, on_error)
 
     def source(
         self,
@@ -228,30 +223,22 @@ class Client:
     ) -> Source:
         """Starts a worker loop that has no handler. The options are those of `work`."""
         options = _claim_options(self.worker, lease_ms, subdetectors, kept, run, stage, types)
-        return Source(self._loop(None, slots, options, lease_ms, longest_hold_ms, on_outcome))
+        loop = self._loop(slots, options, lease_ms, longest_hold_ms, on_outcome)
+        return Source(loop, lease_ms / 1000, longest_hold_ms / 1000)
 
     def _loop(
         self,
-        handler: Handler | None,
         slots: int,
         options: list[object],
         lease_ms: int,
         longest_hold_ms: int,
         on_outcome: OnVerdict,
-        on_error: OnError = log_error,
-    ) -> Worker:
+    ) -> LoopOptions:
         # A gateway that returns after four fifths of a lease must be reached within a tenth of one.
         silence_s = lease_ms / 1000 / 20
-        return Worker(
-            (self._link.another(silence_s), self._link.another(silence_s)),
-            [*options, "HOLD", index(longest_hold_ms)],
-            _claim,
-            handler,
-            slots=index(slots),
-            longest_wait_s=min(lease_ms, longest_hold_ms / 2) / 1000,
-            on_outcome=on_outcome,
-            on_error=on_error,
-        )
+        links = self._link.another(silence_s), self._link.another(silence_s)
+        words = [*options, "HOLD", index(longest_hold_ms)]
+        return LoopOptions(links, words, _claim, index(slots), on_outcome)
 
     def claim(
         self,

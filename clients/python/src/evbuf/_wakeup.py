@@ -44,3 +44,20 @@ class Wakeup:
             return True
         finally:
             self._sleepers.discard(sleeper)
+
+
+class Doorbell:
+    """Wakes one waiting thread, or else the next to wait. It takes no lock either."""
+
+    def __init__(self) -> None:
+        self._rings: queue.SimpleQueue[None] = queue.SimpleQueue()
+
+    def ring(self) -> None:
+        """Call it after the change."""
+        if self._rings.empty():
+            self._rings.put(None)
+
+    def wait(self, timeout_s: float) -> None:
+        """It may return early."""
+        with contextlib.suppress(queue.Empty):
+            self._rings.get(timeout=min(timeout_s, longest_sleep_s()))

@@ -61,6 +61,12 @@ public interface RemoteLoop {
   /** The worker needs no more news of this claim. Without a verdict, its lease runs out. */
   void done(long token);
 
+  /** As {@link WorkerLoop#setPaused}. */
+  void setPaused(boolean paused);
+
+  /** As {@link WorkerLoop#refused}. */
+  CompletableFuture<EvbufException> refused();
+
   /** Claims no more. The loop ends once every claim is done. */
   void stop();
 

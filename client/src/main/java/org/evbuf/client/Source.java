@@ -8,6 +8,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -17,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * A {@link WorkerLoop} for a program that asks for its next event. An event has one of the loop's
  * slots while it waits for {@link #next}, and from then until {@link #done}. Any thread may call
  * it.
+ *
+ * <p>Once it has given back an event that waited too long, it claims nothing until {@link #next} is
+ * called. The program may hang, and would take that event again.
  */
 public final class Source implements AutoCloseable {
   private record Held(Claim claim, CompletableFuture<Verdict> verdict, long sinceNanos) {}
@@ -27,25 +32,30 @@ public final class Source implements AutoCloseable {
   private final long longestWaitNanos;
   private final WorkerLoop loop;
   private boolean stopped;
+  private boolean paused;
   private @Nullable Throwable failure;
 
-  @SuppressWarnings("FutureReturnValueIgnored") // Neither task fails.
+  @SuppressWarnings("FutureReturnValueIgnored") // No task fails.
   Source(EvbufClient client, WorkOptions options) {
-    longestWaitNanos = Math.min(nanos(options.lease()), nanos(options.longestHold().dividedBy(2)));
-    ScheduledExecutorService listenerThread =
-        new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("evbuf-listener", true));
+    long leaseNanos = nanos(options.lease());
+    // A claim lasts for its lease, however short the longest hold is.
+    long lastsNanos = Math.max(leaseNanos, nanos(options.longestHold()));
+    longestWaitNanos = Math.min(leaseNanos, lastsNanos / 2);
+    ExecutorService listenerThread =
+        Executors.newSingleThreadExecutor(new DefaultThreadFactory("evbuf-listener", true));
+    ScheduledExecutorService timer =
+        new ScheduledThreadPoolExecutor(1, new DefaultThreadFactory("evbuf-source", true));
     loop = client.workAsync(options, this::offer, listenerThread::execute);
     long periodNanos = Math.max(longestWaitNanos / 4, TimeUnit.MILLISECONDS.toNanos(1));
-    listenerThread.scheduleWithFixedDelay(
+    timer.scheduleWithFixedDelay(
         this::giveBackUntaken, periodNanos, periodNanos, TimeUnit.NANOSECONDS);
+    loop.refused().thenAccept(this::stopWith);
     loop.ended()
         .whenComplete(
             (ended, cause) -> {
               listenerThread.shutdown();
-              synchronized (lock) {
-                failure = cause;
-              }
-              stop();
+              timer.shutdown();
+              stopWith(cause == null ? null : cause.getCause());
             });
   }
 
@@ -65,12 +75,13 @@ public final class Source implements AutoCloseable {
     synchronized (lock) {
       while (true) {
         giveBackUntaken();
+        setPaused(false);
         Held first = untaken.poll();
         if (first != null) {
           taken.put(first.claim, first);
           return Optional.of(first.claim);
         } else if (failure != null) {
-          throw failure.getCause() instanceof EvbufException refusal
+          throw failure instanceof EvbufException refusal
               ? refusal
               : new CompletionException(failure);
         }
@@ -100,7 +111,12 @@ public final class Source implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // A close waits for it.
   public void stop() {
     loop.stop();
+    stopWith(null);
+  }
+
+  private void stopWith(@Nullable Throwable cause) {
     synchronized (lock) {
+      failure = failure == null ? cause : failure;
       stopped = true;
       giveBackUntaken();
       lock.notifyAll();
@@ -109,7 +125,9 @@ public final class Source implements AutoCloseable {
 
   /** Whether {@link #next} will give no more. */
   public boolean stopping() {
-    return loop.stopping();
+    synchronized (lock) {
+      return stopped;
+    }
   }
 
   /**
@@ -144,9 +162,18 @@ public final class Source implements AutoCloseable {
     synchronized (lock) {
       long nowNanos = System.nanoTime();
       while (!untaken.isEmpty()
-          && (loop.stopping() || nowNanos - untaken.element().sinceNanos > longestWaitNanos)) {
+          && (stopped || nowNanos - untaken.element().sinceNanos > longestWaitNanos)) {
+        setPaused(true);
         untaken.remove().verdict.complete(Verdict.GIVE_BACK);
+        lock.notifyAll(); // A thread that waits in next ends the pause.
       }
+    }
+  }
+
+  private void setPaused(boolean paused) {
+    if (this.paused != paused && !stopped) {
+      this.paused = paused;
+      loop.setPaused(paused);
     }
   }
 

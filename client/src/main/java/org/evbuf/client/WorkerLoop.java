@@ -58,6 +58,15 @@ public interface WorkerLoop extends AutoCloseable {
    */
   CompletableFuture<Void> stop();
 
+  /** A paused loop claims nothing, and goes on with what it holds. Any thread may call it. */
+  void setPaused(boolean paused);
+
+  /**
+   * Completes as soon as claims are refused for good. The loop is then stopping, and {@link #ended}
+   * fails once the handlers have ended.
+   */
+  CompletableFuture<EvbufException> refused();
+
   /** Whether the loop has been stopped, or has begun to end by itself. Any thread may ask. */
   boolean stopping();
 

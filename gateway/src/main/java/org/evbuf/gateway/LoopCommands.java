@@ -153,6 +153,10 @@ final class LoopCommands {
         arguments.end();
         loop.stop();
       }
+      case "PAUSE", "RESUME" -> {
+        arguments.end();
+        loop.setPaused(word.equals("PAUSE"));
+      }
       case "STALLED" -> {
         Duration stall = duration(word, arguments);
         arguments.end();

@@ -32,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 final class RelayedLoop implements RemoteLoop.Relay {
   private static final int WAIT_MS = 1_000;
 
+  /** No claim has this token. Its outcome is the refusal that has stopped the loop. */
+  private static final long LOOPS_TOKEN = 0;
+
   final RemoteLoop loop;
   private final EvbufClient client;
   private final MemoryBudget memory;
@@ -68,6 +71,7 @@ final class RelayedLoop implements RemoteLoop.Relay {
     this.options = options;
     held = new HeldClaims(memory);
     loop = client.workRemotely(options, worker, name, patience, this);
+    loop.refused().thenAccept(this::onRefused);
     loop.ended().whenComplete((ended, failure) -> onEnd(failure));
   }
 
@@ -203,6 +207,12 @@ final class RelayedLoop implements RemoteLoop.Relay {
     if (closed) {
       onSilence();
     }
+    news.complete(null);
+  }
+
+  /** The loop ends only after the worker's verdicts, which may wait for further events. */
+  private synchronized void onRefused(EvbufException refusal) {
+    outcomes.put(LOOPS_TOKEN, new Outcome(refusal.answer(), refusal.detail()));
     news.complete(null);
   }
 

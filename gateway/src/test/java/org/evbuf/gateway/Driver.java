@@ -42,7 +42,12 @@ final class Driver implements AutoCloseable {
   static Driver start(
       Language language, String name, Map<String, String> environment, Object... arguments)
       throws Exception {
-    List<String> command = new ArrayList<>(language.command(name));
+    return start(language.command(name), environment, arguments);
+  }
+
+  static Driver start(List<String> program, Map<String, String> environment, Object... arguments)
+      throws IOException {
+    List<String> command = new ArrayList<>(program);
     Arrays.stream(arguments).map(Object::toString).forEach(command::add);
     Map<String, String> variables = new HashMap<>(Libraries.INSTALLED);
     variables.putAll(environment);

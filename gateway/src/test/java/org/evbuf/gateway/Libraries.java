@@ -64,12 +64,13 @@ final class Libraries {
           "-c",
           "c++ -std=c++17 -pthread "
               + SANITIZERS
-              + " -I\"$1/include\" \"$1/tests/$0.cpp\" -o \"$2/$0\" -L\"$2\" -levbuf -Wl,-rpath,\"$2\"",
+              + " -I\"$1/include\" \"$1/tests/$0.cpp\" -o \"$3\" -L\"$2\" -levbuf -Wl,-rpath,\"$2\"",
           name,
           CPP,
-          build);
+          build,
+          build.resolve(programOf(name).getFileName()));
     }
-    return names.stream().map(build::resolve).toList();
+    return names.stream().map(name -> build.resolve(programOf(name).getFileName())).toList();
   }
 
   static synchronized void installPython() throws Exception {

@@ -17,6 +17,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(900)
 @Tag("slow")
 class SanitizedLibraryTest {
+  /** The search for leaks needs ptrace, which containers often forbid. */
+  private static final String ASAN_OPTIONS = "detect_stack_use_after_return=1:detect_leaks=0";
+
   @Test
   void itUsesNoFreedMemoryAndDoesNothingUndefined(@TempDir Path folder) throws Exception {
     // The tests of endings need glibc's allocator, which a sanitizer replaces.
@@ -28,10 +31,22 @@ class SanitizedLibraryTest {
     try (Site site = new Site(LocalCluster.startSecured(folder.resolve("cluster"), 3))) {
       Map<String, String> environment = site.environment(Role.OPERATOR);
       environment.put("EVBUF_OTHER_CA_FILE", other.resolve(Credentials.CA_FILE).toString());
-      // The search for leaks needs ptrace, which containers often forbid.
-      environment.put("ASAN_OPTIONS", "detect_stack_use_after_return=1:detect_leaks=0");
+      environment.put("ASAN_OPTIONS", ASAN_OPTIONS);
       for (Path test : tests) {
         assertThat(Program.run(environment, test)).endsWith("passed\n");
+      }
+    }
+  }
+
+  @Test
+  void norDoesASourceWithRandomCallers(@TempDir Path folder) throws Exception {
+    Path driver = Libraries.compileSanitized(List.of("drivers/source_driver")).get(0);
+    try (Site site = new Site(LocalCluster.start(folder, 3))) {
+      Map<String, String> environment = site.environment(Role.WORKER);
+      environment.put("ASAN_OPTIONS", ASAN_OPTIONS);
+      int run = 0;
+      for (RandomCallers callers : RandomCallers.ALL) {
+        callers.check(site, ++run, List.of(driver.toString()), environment);
       }
     }
   }

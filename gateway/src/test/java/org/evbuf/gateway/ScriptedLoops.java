@@ -30,6 +30,7 @@ final class ScriptedLoops implements AutoCloseable {
   private final AtomicInteger loops = new AtomicInteger();
 
   private volatile long claimsTakeMs;
+  private volatile boolean paused;
 
   ScriptedLoops() throws IOException {
     new Thread(this::serveNext).start();
@@ -54,6 +55,11 @@ final class ScriptedLoops implements AutoCloseable {
   /** From now on, claims take so long to arrive, a byte at a time. */
   void slowDown(Duration time) {
     claimsTakeMs = time.toMillis();
+  }
+
+  /** It answers nothing until its close. */
+  void pause() {
+    paused = true;
   }
 
   void endLoop() {
@@ -110,6 +116,9 @@ final class ScriptedLoops implements AutoCloseable {
   }
 
   private void send(Wire wire, String reply) throws IOException, InterruptedException {
+    while (paused && !listener.isClosed()) {
+      Thread.sleep(10);
+    }
     if (claimsTakeMs == 0 || !reply.contains("fragments")) {
       wire.write(reply);
       return;

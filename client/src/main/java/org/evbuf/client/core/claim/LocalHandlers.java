@@ -66,6 +66,16 @@ final class LocalHandlers implements WorkerLoop, SlotScheduler.Handlers {
   }
 
   @Override
+  public void setPaused(boolean paused) {
+    slots.post(() -> slots.setPaused(paused));
+  }
+
+  @Override
+  public CompletableFuture<EvbufException> refused() {
+    return slots.refused.copy();
+  }
+
+  @Override
   public CompletableFuture<Void> ended() {
     return slots.ended.copy();
   }

@@ -241,6 +241,16 @@ final class RemoteHandlers implements RemoteLoop, SlotScheduler.Handlers {
   }
 
   @Override
+  public void setPaused(boolean paused) {
+    slots.post(() -> slots.setPaused(paused));
+  }
+
+  @Override
+  public CompletableFuture<EvbufException> refused() {
+    return slots.refused.copy();
+  }
+
+  @Override
   public CompletableFuture<Void> ended() {
     return slots.ended.copy();
   }

@@ -82,6 +82,7 @@ final class SlotScheduler {
   private static final Duration WAIT = Duration.ofSeconds(20);
 
   final CompletableFuture<Void> ended = new CompletableFuture<>();
+  final CompletableFuture<EvbufException> refused = new CompletableFuture<>();
   final LeaseLength leaseLength;
 
   private final WorkerLoops shared;
@@ -115,7 +116,7 @@ final class SlotScheduler {
   private long retryAtMs = Long.MIN_VALUE;
   private int claimPatienceMs;
   private boolean claiming;
-  private @Nullable EvbufException refusal;
+  private boolean paused;
 
   /** Any thread may set it, so that no handler begins before {@link #stop} has had its turn. */
   volatile boolean stopping;
@@ -154,6 +155,13 @@ final class SlotScheduler {
   void setClaiming(boolean claiming) {
     if (this.claiming != claiming) {
       this.claiming = claiming;
+      withdrawCalls();
+    }
+  }
+
+  void setPaused(boolean paused) {
+    if (this.paused != paused) {
+      this.paused = paused;
       withdrawCalls();
     }
   }
@@ -294,10 +302,10 @@ final class SlotScheduler {
       refill();
     } else if (quiet && held.isEmpty() && verdicts.isEmpty() && !ended.isDone()) {
       scheduler().closing.remove(onClosed);
-      if (refusal == null) {
-        ended.complete(null);
+      if (refused.isDone()) {
+        ended.completeExceptionally(refused.join());
       } else {
-        ended.completeExceptionally(refusal);
+        ended.complete(null);
       }
     }
   }
@@ -380,7 +388,12 @@ final class SlotScheduler {
       call.needsBacklog |= ahead > 0;
     }
     long nowMs = context.nowMs();
-    while (claiming && !stopping && waitingSuspect == null && room() > 0 && mayAddCall()) {
+    while (claiming
+        && !paused
+        && !stopping
+        && waitingSuspect == null
+        && room() > 0
+        && mayAddCall()) {
       lingerUntilMs = Math.min(lingerUntilMs, nowMs + LINGER_MS);
       boolean enough = room() >= Math.min(SLOTS_PER_CLAIM, options.slots() / REFILL_FRACTION);
       long dueMs = Math.max(retryAtMs, enough ? nowMs : lingerUntilMs);
@@ -508,7 +521,8 @@ final class SlotScheduler {
       retryAtMs = context.nowMs() + context.jitter(RETRY_MS);
       handlers.onClaimFailure(failure);
     } else {
-      refusal = failure;
+      stopping = true;
+      refused.complete(failure);
       stop();
     }
   }
