@@ -22,6 +22,28 @@ namespace {
 
 constexpr std::size_t kMostReadBytes = 1 << 20;
 constexpr std::size_t kMostWriteBytes = 1 << 20;
+constexpr int kMostLinks = 40;  // As many as Linux follows.
+
+namespace fs = std::filesystem;
+
+// Checks each folder in which a name is looked up, also a name in a symbolic link.
+void require_no_open_folder(fs::path folder, const fs::path& path, int links_left) {
+  for (const fs::path& name : path) {
+    std::error_code unreadable;  // Its permissions then have every bit.
+    const fs::perms mode = fs::status(folder, unreadable).permissions();
+    if ((mode & fs::perms::others_write) != fs::perms::none) {
+      throw ConnectionError("it is another user's, and anyone may write to " + folder.string() +
+                            ", so it gets no password");
+    }
+    std::error_code no_link;
+    const fs::path target = fs::read_symlink(folder / name, no_link);
+    if (!no_link) {
+      if (links_left == 0) throw ConnectionError(std::generic_category().message(ELOOP));
+      require_no_open_folder(folder, target, links_left - 1);
+    }
+    folder /= name;
+  }
+}
 
 // A Unix socket's buffer doesn't grow as TCP's does.
 constexpr int kUnixSendBytes = 1 << 20;
@@ -246,22 +268,13 @@ void Socket::connect_to_path(const std::string& path) {
 
 // Before a password goes to a Unix socket, whose listener shows no certificate.
 void Socket::require_trusted(const std::string& path) const {
-  namespace fs = std::filesystem;
   ucred listener{};
   socklen_t size = sizeof listener;
   if (getsockopt(descriptor_.number, SOL_SOCKET, SO_PEERCRED, &listener, &size) == 0 &&
       (listener.uid == 0 || listener.uid == geteuid())) {
     return;
   }
-  for (fs::path folder = path; folder.has_relative_path();) {
-    folder = folder.parent_path();
-    std::error_code unreadable;  // Its permissions then have every bit.
-    const fs::perms mode = fs::status(folder, unreadable).permissions();
-    if ((mode & fs::perms::others_write) != fs::perms::none) {
-      throw ConnectionError("it is another user's, and anyone may write to " + folder.string() +
-                            ", so it gets no password");
-    }
-  }
+  require_no_open_folder("/", path, kMostLinks);
 }
 
 // Only the authorities in ca_file are trusted, not the system's.

@@ -5,19 +5,30 @@
 #include <filesystem>
 #include <future>
 #include <iostream>
+#include <list>
 
 #include "scripted_gateway.hpp"
 
 namespace {
 
+namespace fs = std::filesystem;
+
 constexpr uid_t kNobody = 65534;
+
+struct Folder {
+  explicit Folder(const std::string& parent) : path(parent + "/evbuf-XXXXXX") {
+    CHECK(mkdtemp(path.data()) != nullptr);
+  }
+  ~Folder() { fs::remove_all(path); }
+
+  std::string path;
+};
 
 // A Unix socket in a new folder.
 class Listener {
  public:
-  Listener(const std::string& parent, uid_t user) : folder_(parent + "/evbuf-XXXXXX") {
-    CHECK(mkdtemp(folder_.data()) != nullptr);
-    options.host = folder_ + "/gateway";
+  Listener(const std::string& parent, uid_t user) : folder_(parent) {
+    options.host = folder_.path + "/gateway";
     sockaddr_un address{AF_UNIX, {}};
     options.host.copy(address.sun_path, options.host.size());
     CHECK(bind(socket_, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0);
@@ -25,10 +36,7 @@ class Listener {
     CHECK(seteuid(user) == 0 && listen(socket_, 8) == 0 && seteuid(own) == 0);
   }
 
-  ~Listener() {
-    close(socket_);
-    std::filesystem::remove_all(folder_);
-  }
+  ~Listener() { close(socket_); }
 
   int next() const {
     pollfd waiting{socket_, POLLIN, 0};
@@ -39,7 +47,7 @@ class Listener {
   evbuf::Options options;
 
  private:
-  std::string folder_;
+  const Folder folder_;
   const int socket_ = socket(AF_UNIX, SOCK_STREAM, 0);
 };
 
@@ -72,15 +80,25 @@ void a_read_overtakes_another_on_a_connection_to_the_same_cluster() {
   }
 }
 
-bool gets_the_password(uid_t user, const std::string& parent) {
+// Of the links, the first leads to the socket's folder, and each further one to the socket.
+bool gets_the_password(uid_t user, const std::string& parent,
+                       const std::vector<std::string>& parents_of_links = {}) {
   Listener listener(parent, user);
+  std::list<Folder> folders;
+  for (const std::string& each : parents_of_links) {
+    const fs::path path = listener.options.host;
+    const bool first = folders.empty();
+    const fs::path link = folders.emplace_back(each).path + "/link";
+    fs::create_symlink(first ? "../.." / path.parent_path().relative_path() : path, link);
+    listener.options.host = first ? link / path.filename() : link;
+  }
   listener.options.password = "secret";
   auto call = std::async(std::launch::async, [&] { evbuf::Client(listener.options).fill(); });
   const int connection = listener.next();
   const bool heard = hears(connection, "secret");
   close(connection);
   const std::string why = thrown_by<evbuf::ConnectionError>([&] { call.get(); }).what();
-  CHECK(heard || why.find("anyone may write to " + parent) != std::string::npos);
+  CHECK(heard || why.find("/tmp, so it gets no password") != std::string::npos);
   return heard;
 }
 
@@ -93,6 +111,10 @@ int main() try {
   if (geteuid() == 0) {
     CHECK(!gets_the_password(kNobody, "/tmp"));
     CHECK(gets_the_password(kNobody, "/run"));
+    CHECK(!gets_the_password(kNobody, "/tmp", {"/run"}));
+    CHECK(!gets_the_password(kNobody, "/tmp", {"/run", "/run"}));
+    CHECK(!gets_the_password(kNobody, "/run", {"/tmp", "/run"}));
+    CHECK(gets_the_password(kNobody, "/run", {"/run", "/run"}));
   }
   std::cout << "passed\n";
 } catch (const std::exception& error) {

@@ -5,6 +5,7 @@ import os
 import socket
 import tempfile
 import unittest
+from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest import mock
@@ -51,11 +52,30 @@ class ConnectionsTest(unittest.TestCase):
         self.assertEqual(self.heard_by(NOBODY, "/tmp", "anyone may write to /tmp"), b"")
         self.assertIn(b"secret", self.heard_by(NOBODY, "/run", "closed the connection"))
 
-    def heard_by(self, user: int, parent: str, complaint: str) -> bytes:
+    @unittest.skipUnless(os.geteuid() == 0, "only root can listen as another user")
+    def test_no_link_hides_a_folder_that_anyone_may_write_to(self) -> None:
+        for links in (["/run"], ["/run", "/run"]):
+            self.assertEqual(self.heard_by(NOBODY, "/tmp", "may write to .*/tmp", links), b"")
+            self.assertIn(b"secret", self.heard_by(NOBODY, "/run", "closed the connection", links))
+        self.assertEqual(
+            self.heard_by(NOBODY, "/run", "may write to .*/tmp", ["/tmp", "/run"]), b""
+        )
+
+    def through_links(self, path: Path, parents: Sequence[str]) -> str:
+        """The first leads to the socket's folder, and each further one to the socket."""
+        for number, parent in enumerate(parents):
+            folder = tempfile.TemporaryDirectory(dir=parent)
+            self.addCleanup(folder.cleanup)
+            link = Path(folder.name, "link")
+            link.symlink_to(path if number else Path("../..", *path.parent.parts[1:]))
+            path = link if number else link / path.name
+        return str(path)
+
+    def heard_by(self, user: int, parent: str, complaint: str, links: Sequence[str] = ()) -> bytes:
         with (
             tempfile.TemporaryDirectory(dir=parent) as folder,
             socket.socket(socket.AF_UNIX) as listener,
-            Client(str(Path(folder, "gateway")), password="secret") as client,
+            Client(self.through_links(Path(folder, "gateway"), links), password="secret") as client,
             ThreadPoolExecutor() as threads,
         ):
             listener.bind(str(Path(folder, "gateway")))

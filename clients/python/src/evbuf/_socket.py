@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import contextlib
+import errno
 import math
 import os
 import select
@@ -19,6 +20,8 @@ from pathlib import Path
 from typing import Any
 
 from evbuf._threads import longest_sleep_s, start_daemon
+
+_MOST_LINKS = 40  # As many as Linux follows.
 
 # Of Linux's `tcp_info`: unanswered probes, unacknowledged segments, and ms since the last answer.
 _TCP_INFO = struct.Struct("=3xB20xI28xI")
@@ -52,6 +55,17 @@ def without_sigpipe() -> Iterator[None]:
             if signal.SIGPIPE in signal.sigpending():
                 signal.sigtimedwait([signal.SIGPIPE], 0)
             signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGPIPE])
+
+
+def _folders_on_the_way(start: Path, path: Path, links_left: int = _MOST_LINKS) -> Iterator[Path]:
+    """Each in which a name is looked up, also a name in a symbolic link."""
+    for name in path.parts:
+        yield start
+        if (start / name).is_symlink():
+            if not links_left:
+                raise OSError(errno.ELOOP, os.strerror(errno.ELOOP))
+            yield from _folders_on_the_way(start, (start / name).readlink(), links_left - 1)
+        start /= name
 
 
 class Socket:
@@ -111,7 +125,7 @@ class Socket:
         """Before a password goes to a Unix socket, whose listener shows no certificate."""
         if self._listener() in (0, os.geteuid()):
             return
-        for folder in Path(path).parents:
+        for folder in _folders_on_the_way(Path("/"), Path(path)):
             if folder.stat().st_mode & stat.S_IWOTH:
                 why = f"it is another user's, and anyone may write to {folder}"
                 raise ConnectionError(f"{why}, so it gets no password")
