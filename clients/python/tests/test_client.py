@@ -3,6 +3,7 @@
 The tests of the gateway module start one, and run these from the built wheel.
 """
 
+import enum
 import gc
 import itertools
 import multiprocessing
@@ -12,6 +13,7 @@ import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 from unittest import mock
 
 import numpy as np
@@ -203,6 +205,27 @@ class ClientTest(unittest.TestCase):
         shown = {each["run"]: each["labels"] for each in self.client.status()["facts"]["runs"]}
         self.assertEqual(shown[run], labels)
         self.assertRaisesRegex(RefusedError, "not been opened", self.client.run_info, 2**32 - 1)
+
+    def test_a_runs_texts_are_sent_as_they_are_and_anything_else_is_refused(self) -> None:
+        class Beam(str, enum.Enum):
+            KEY, STABLE = "beam", "stable"
+
+        run = next(RUNS)
+        labels: dict[Any, Any] = {Beam.KEY: Beam.STABLE, b"raw": b"x", "fill": 7}
+        mistakes: list[dict[str, Any]] = [
+            {"labels": {"beam": None}},
+            {"labels": {None: "stable"}},
+            {"held": enum.Enum("Stage", "HLT").HLT},  # type: ignore[attr-defined]
+        ]
+        for mistake in mistakes:
+            self.assertRaisesRegex(
+                TypeError, "must be a str", self.client.open_run, run, 1, **mistake
+            )
+        self.client.open_run(run, 1, labels=labels, names=Beam.STABLE, partial_streams="tla=none")
+        self.addCleanup(self.client.close_run, run)
+        info = self.client.run_info(run)
+        self.assertEqual(info.labels, {"beam": "stable", "raw": "x", "fill": "7"})
+        self.assertEqual(info.names, ["stable"])
 
     def test_a_block_is_closed_and_its_run_ends(self) -> None:
         run = next(RUNS)

@@ -9,6 +9,7 @@ from operator import index
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+from evbuf._buffers import word_of
 from evbuf._busy_watch import BusyWatch, ask_busy
 from evbuf._link import Link, PasswordFile, checked
 from evbuf._loop import LoopOptions, OnVerdict, log_refusal
@@ -350,22 +351,22 @@ class Client:
         )
         if block_size:
             settings += ["BLOCK-SIZE", index(block_size)]
-        for stream in partial_streams:  # As in "calib=0-3,7" or "tla=none".
+        for stream in _listed(partial_streams):  # As in "calib=0-3,7" or "tla=none".
             settings += ["STREAM", stream]
-        for each in [types] if isinstance(types, str) else types:  # As in "calib=0-3,7".
+        for each in _listed(types):  # As in "calib=0-3,7".
             settings += ["TYPE", each]
-        for name in [names] if isinstance(names, str) else names:
+        for name in _listed(names):
             settings += ["NAME", name]
         for key, value in (labels or {}).items():
-            if "=" in key:
+            if b"=" in word_of(key):
                 raise ValueError(f"a label's key has no '=': {key!r}")
-            settings += ["LABEL", f"{key}={value}"]
+            settings += ["LABEL", word_of(key) + b"=" + word_of(value)]
         if head_start_ms:
             settings += ["HEAD-START", index(head_start_ms)]
         if listed := stages if isinstance(stages, str) else ",".join(stages):
             settings += ["STAGES", listed]
         if held:  # Every filter stage, or the one named.
-            settings += ["HELD", held if isinstance(held, str) else "*"]
+            settings += ["HELD", "*" if held == 1 else held]
         if claim_after_ms:
             settings += ["CLAIM-AFTER", index(claim_after_ms)]
         if full_after_ms:
@@ -486,6 +487,11 @@ class Client:
         return bool(self._link.order("EV.TAKEBACK", index(run), index(event)))
 
 
+def _listed(texts: Iterable[str]) -> Iterable[str]:
+    """One text is no list of its letters."""
+    return [texts] if isinstance(texts, (str, bytes)) else texts
+
+
 def _selection(subdetectors: Iterable[int] | None) -> str:
     if subdetectors is None:
         return "ALL"
@@ -543,7 +549,7 @@ def _run_settings(
     quarantine_after: int | None,
     max_stopped_percent: int | None,
     max_fill_percent: int | None,
-) -> list[str | int]:
+) -> list[object]:
     given = {
         "INCOMPLETE-AFTER": incomplete_after_ms,
         "QUARANTINE-AFTER": quarantine_after,
