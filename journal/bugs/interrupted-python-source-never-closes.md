@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** One more thread for each source.
 
-**Test.** `test_source.py`, which interrupts or closes at every line of the calls.
+**Test.** `signalled_source.py`, which interrupts or closes at every line of the calls.

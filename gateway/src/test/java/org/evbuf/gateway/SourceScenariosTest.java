@@ -17,6 +17,7 @@ import org.evbuf.testkit.LocalCluster;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,7 +86,7 @@ class SourceScenariosTest {
     try (Driver source = source(language, environment, 8, leaseMs, leaseMs)) {
       source.send("next", LONG_MS);
       source.await("begin");
-      Thread.sleep(4 * leaseMs); // Time to take them back seven times.
+      Thread.sleep(4L * leaseMs); // Time to take them back seven times.
       List<Claim> claims = claim(events);
       // A claim that was under way may have taken one again.
       assertThat(claims).allMatch(claim -> claim.grant().attempt() <= 4);
@@ -143,6 +144,24 @@ class SourceScenariosTest {
           .as("the wait, against the timeout of 30 s")
           .isLessThan(Duration.ofSeconds(20));
     }
+  }
+
+  @Test
+  void aSignalsHandlerMayRaiseOrCloseAtEveryStepOfPythonsCalls() throws Exception {
+    Libraries.installPython();
+    Map<String, String> variables = site.environment(Role.OPERATOR);
+    variables.putAll(Libraries.INSTALLED);
+    Path tests = Libraries.PY.resolve("tests");
+    assertThat(
+            Program.run(
+                variables,
+                Libraries.PYTHON,
+                "-m",
+                "unittest",
+                "discover",
+                tests,
+                "signalled_source.py"))
+        .containsPattern("Ran [1-9]");
   }
 
   private Driver source(
