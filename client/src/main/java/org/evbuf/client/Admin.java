@@ -54,9 +54,9 @@ public interface Admin {
 
   /**
    * Ends a run or block at an event. Later events are shut out at once, and earlier ones may go on
-   * filling for the whole wait, which stands still while the run is busy. The cluster then closes
-   * it. This doesn't wait for that: it is answered as {@link #changeRun} is. A repeat may lengthen
-   * the wait, but not name another event.
+   * filling for the whole wait, which stands still while puts of them are held up. The cluster then
+   * closes it. This doesn't wait for that: it is answered as {@link #changeRun} is. A repeat may
+   * lengthen the wait, but not name another event.
    */
   CompletableFuture<RunRecord> end(long run, Ending ending);
 

@@ -70,7 +70,7 @@ public final class ControllerService {
   private @Nullable NodeLiveness liveness;
   private RecentOrders recentOrders = new RecentOrders(Long.MAX_VALUE);
   private BlockCensus blocks = new BlockCensus();
-  private EndingWaits endings = new EndingWaits();
+  private EndingWaits endings = new EndingWaits(0);
   private long term;
   private long identityDraw;
   private boolean editing;
@@ -104,7 +104,7 @@ public final class ControllerService {
       liveness = new NodeLiveness(clockMs, () -> recorder.uptimeMs(replica()));
       recentOrders = new RecentOrders(clockMs.getAsLong());
       blocks = new BlockCensus();
-      endings = new EndingWaits();
+      endings = new EndingWaits(clockMs.getAsLong());
       identityDraw = AdminCommands.drawIdentities(replica().random);
       editing = false;
     }
@@ -131,12 +131,17 @@ public final class ControllerService {
     return current == null ? List.of() : current.reports();
   }
 
+  /** The runs in which an ending's wait stands still, if this node is the controller. */
+  public List<Long> heldEndings() {
+    return replica().serving() ? endings.heldRuns() : List.of();
+  }
+
   public void tick() {
     recorder.tick(replica(), this::reports);
     NodeLiveness current = liveness();
     if (current != null) {
       current.tick();
-      endings.tick(clockMs.getAsLong(), recorder::isBusy);
+      endings.tick(records().map(), clockMs.getAsLong(), recorder::isBusy);
     }
     editNext();
   }
@@ -348,7 +353,12 @@ public final class ControllerService {
     } else if (request instanceof Request.FetchLatestMap fetch) {
       caller.accept(records().newsSince(fetch.knownVersion()));
     } else if (request instanceof Request.ReportRefusals refusals) {
-      recorder.add(link, refusals, caller);
+      endings.hear(refusals, records().map(), clockMs.getAsLong());
+      if (refusals.addsToSummaries()) {
+        recorder.add(link, refusals, caller);
+      } else {
+        caller.accept(new Reply.Done());
+      }
     } else if (request instanceof Request.Summarise asked) {
       caller.accept(records().summarise(asked.run(), clockMs.getAsLong()));
     } else {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.function.LongPredicate;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ending;
+import org.evbuf.protocol.HeldPut;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
 
@@ -20,25 +21,50 @@ public final class EndingWaits {
   private record Scope(long run, Optional<Long> block) {}
 
   private static final class Wait {
+    /** The last that its close would shut out. */
+    final long lastEvent;
+
     long leftMs;
     long countedMs;
+    boolean standsStill;
 
-    Wait(Ending ending, long nowMs) {
+    Wait(RunRecord run, Ending ending, long nowMs) {
+      long lastOfBlock = ending.block().map(run.settings().blocks()::lastEvent).orElse(-1L);
+      lastEvent = HeldPut.lower(ending.lastEvent(), lastOfBlock);
       leftMs = ending.waitMs();
       countedMs = nowMs;
     }
   }
 
+  private final HeldReadouts held = new HeldReadouts();
+  private final long startMs;
   private Map<Scope, Wait> waits = new HashMap<>();
   private long mapVersion;
 
-  /** Time doesn't count while the run is busy, or this process was paused. */
-  public void tick(long nowMs, LongPredicate isBusy) {
+  public EndingWaits(long nowMs) {
+    startMs = nowMs;
+  }
+
+  public void hear(Request.ReportRefusals report, ClusterMap map, long nowMs) {
+    held.hear(report, map, nowMs);
+  }
+
+  /**
+   * Time doesn't count while a readout is held up, or this process was paused. Until readouts have
+   * had the means and the time to say so, their busy signal speaks for them.
+   */
+  public void tick(ClusterMap map, long nowMs, LongPredicate isBusy) {
+    held.forgetOld(nowMs);
+    boolean unheard =
+        map.level() < HeldPut.REPORTED_FROM_LEVEL
+            || Math.abs(nowMs - startMs) < HeldPut.COUNTS_FOR_MS;
     waits.forEach(
         (scope, wait) -> {
           long stepMs = nowMs - wait.countedMs;
           wait.countedMs = nowMs;
-          if (stepMs > 0 && stepMs <= NodeLiveness.QUIET_MS && !isBusy.test(scope.run)) {
+          wait.standsStill =
+              held.anyThrough(scope.run, wait.lastEvent) || (unheard && isBusy.test(scope.run));
+          if (stepMs > 0 && stepMs <= NodeLiveness.QUIET_MS && !wait.standsStill) {
             wait.leftMs -= stepMs;
           }
         });
@@ -55,7 +81,7 @@ public final class EndingWaits {
     for (RunRecord run : committed.runTable().unclosed()) {
       for (Ending ending : run.openEndings()) {
         Scope scope = new Scope(run.run(), ending.block());
-        waits.put(scope, before.getOrDefault(scope, new Wait(ending, nowMs)));
+        waits.put(scope, before.getOrDefault(scope, new Wait(run, ending, nowMs)));
       }
     }
   }
@@ -66,7 +92,7 @@ public final class EndingWaits {
       if (ending.block().equals(order.block())) {
         Wait wait =
             waits.computeIfAbsent(
-                new Scope(run.run(), ending.block()), scope -> new Wait(ending, nowMs));
+                new Scope(run.run(), ending.block()), scope -> new Wait(run, ending, nowMs));
         wait.leftMs = Math.max(wait.leftMs, order.waitMs());
         wait.countedMs = nowMs;
       }
@@ -88,6 +114,16 @@ public final class EndingWaits {
           .forEach(ending -> closes.add(closeOf(number, ending)));
     }
     return closes;
+  }
+
+  /** The runs in which some wait stands still. */
+  public List<Long> heldRuns() {
+    return waits.entrySet().stream()
+        .filter(each -> each.getValue().standsStill && each.getValue().leftMs > 0)
+        .map(each -> each.getKey().run)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   private boolean isOver(long run, Ending ending) {

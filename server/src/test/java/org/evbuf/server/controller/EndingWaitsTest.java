@@ -5,17 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import org.evbuf.protocol.Ending;
+import org.evbuf.protocol.HeldPut;
+import org.evbuf.protocol.RefusalCounts;
+import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunSettings;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Run 1 has blocks of 100. */
 class EndingWaitsTest {
   private final ModelCluster cluster = ModelCluster.formed(3);
-  private EndingWaits waits = new EndingWaits();
+  private EndingWaits waits = new EndingWaits(0);
   private long nowMs;
+  private boolean busy;
 
   @BeforeEach
   void open() {
@@ -34,14 +40,14 @@ class EndingWaitsTest {
   private List<Request.ToController> closesAfter(int ms) {
     waits.follow(cluster.map, nowMs);
     nowMs += ms;
-    waits.tick(nowMs, run -> false);
+    waits.tick(cluster.map, nowMs, run -> busy);
     return waits.dueCloses(cluster.map);
   }
 
   @Test
   void aNewOwnerGivesTheLongestWaitThoughItFirstGetsAShorterRepeat() {
     order(ofRun(2_000));
-    waits = new EndingWaits();
+    waits = new EndingWaits(0);
     order(ofRun(100));
     assertThat(closesAfter(1_999)).isEmpty();
     assertThat(closesAfter(1)).containsExactly(new Request.CloseRun(1));
@@ -65,5 +71,57 @@ class EndingWaitsTest {
     assertThat(waits.dueCloses(cluster.map)).isEmpty();
     assertThat(closesAfter(1_000))
         .containsExactly(new Request.CloseBlock(1, 0), new Request.CloseRun(1));
+  }
+
+  private void hearOfHeld(long event) {
+    RefusalReport none = new RefusalReport(1, 1, List.of());
+    waits.hear(
+        new Request.ReportRefusals(none, List.of(), List.of(new HeldPut(1, event))),
+        cluster.map,
+        nowMs);
+  }
+
+  /** In whole seconds, and at most a minute. */
+  private int secondsUntilAClose() {
+    int seconds = 1;
+    while (closesAfter(1_000).isEmpty() && seconds < 60) {
+      seconds++;
+    }
+    return seconds;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"150, 18", "151, 3"})
+  void onlyAPutThatTheCloseWouldShutOutHoldsItUp(long event, int seconds) {
+    hearOfHeld(event);
+    order(ofRun(3_000));
+    assertThat(secondsUntilAClose()).isEqualTo(seconds);
+  }
+
+  @Test
+  void aLaterBlocksPutDoesNotHoldABlockUp() {
+    hearOfHeld(100);
+    order(Ending.ofBlock(0, Ending.ANY_EVENT, Duration.ofSeconds(3)));
+    assertThat(secondsUntilAClose()).isEqualTo(3);
+  }
+
+  @Test
+  void aRefusalWithoutItsEventHoldsItUp() {
+    RefusalReport.OfRun full = new RefusalReport.OfRun(1, new RefusalCounts(1, 0, 0, 0, 0));
+    waits.hear(
+        new Request.ReportRefusals(new RefusalReport(1, 1, List.of(full)), List.of()),
+        cluster.map,
+        nowMs);
+    order(ofRun(3_000));
+    assertThat(secondsUntilAClose()).isEqualTo(18);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"14, 60", "15, 17"})
+  void theSignalSpeaksForReadoutsOnlyUntilTheyCan(int level, int seconds) {
+    cluster.map = cluster.map.raisedTo(level, level);
+    busy = true;
+    order(ofRun(3_000));
+    assertThat(secondsUntilAClose()).isEqualTo(seconds);
   }
 }

@@ -68,7 +68,7 @@ class LastEventsTest {
     closeBlock(0);
 
     assertThat(endings()).containsExactly(ofBlock(17));
-    EndingWaits waits = new EndingWaits();
+    EndingWaits waits = new EndingWaits(0);
     waits.follow(cluster.map, 1);
     assertThat(waits.dueCloses(cluster.map)).isEmpty();
     assertThat(end(ofBlock(17))).isInstanceOf(Reply.Run.class);

@@ -5,6 +5,7 @@ import static org.evbuf.simulator.Scenario.RUN;
 import static org.evbuf.simulator.Scenario.bytes;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
@@ -16,6 +17,7 @@ import org.evbuf.protocol.Role;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.simulator.check.Key;
+import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.load.CheckedClient;
 import org.evbuf.simulator.load.Pending;
@@ -159,6 +161,35 @@ public class EndingScenarioTest {
   @ValueSource(ints = {100, 30})
   void theWaitStandsStillInAFullBufferOrShare(int percent) {
     scenario = new Scenario(3, RunSettings.of(1).withMaxFillPercent(percent));
+    long event = fill();
+    assertThat(end(Ending.ofRun(event, WAIT))).isEqualTo(Answer.OK);
+    scenario.pass(15_000);
+    assertThat(record().state()).isEqualTo(RunRecord.State.OPEN);
+
+    scenario.drain();
+    scenario.pass(15_000);
+    assertThat(record().state()).isEqualTo(RunRecord.State.CLOSED);
+  }
+
+  @Test
+  void itsOwnHalfBuiltEventsHoldNoEndingUp() {
+    scenario = new Scenario(3, RunSettings.of(2));
+    long event = fill();
+    assertThat(end(Ending.ofRun(event, WAIT))).isEqualTo(Answer.OK);
+    scenario.pass(30_000);
+    assertThat(record().state()).isEqualTo(RunRecord.State.CLOSED);
+  }
+
+  @Test
+  void norDoItsOwnStoppedGroups() {
+    stopTheGroupOf(eventAwayFromTheController(RunSettings.of(2)));
+    assertThat(end(Ending.ofRun(1_000_000, WAIT))).isEqualTo(Answer.UNKNOWN);
+    scenario.pass(30_000);
+    assertThat(record().state()).isEqualTo(RunRecord.State.CLOSING);
+  }
+
+  /** Returns the first event that found no room. */
+  private long fill() {
     long event = 0;
     for (int refusals = 0; refusals < 10; ) {
       if (scenario.put(event, 0, new byte[7_000]) == Answer.SAVED) {
@@ -168,13 +199,32 @@ public class EndingScenarioTest {
         scenario.pass(1_000);
       }
     }
-    assertThat(end(Ending.ofRun(event, WAIT))).isEqualTo(Answer.OK);
-    scenario.pass(15_000);
-    assertThat(record().state()).isEqualTo(RunRecord.State.OPEN);
+    return event;
+  }
 
-    scenario.drain();
-    scenario.pass(15_000);
-    assertThat(record().state()).isEqualTo(RunRecord.State.CLOSED);
+  private long eventAwayFromTheController(RunSettings settings) {
+    scenario =
+        new Scenario(
+            new Simulation(1, Layout.of(6, 2).withNodesPerZone(2), null),
+            settings.withRangeWidth(1));
+    return LongStream.range(0, 100)
+        .filter(event -> holdersOutsideTheController(event).size() >= 2)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private List<SimNode> holdersOutsideTheController(long event) {
+    List<SimNode> controller = scenario.cluster.holdersOf(ClusterMap.CONTROLLER);
+    return scenario.cluster.holdersOf(scenario.groupOf(event)).stream()
+        .filter(node -> !controller.contains(node))
+        .toList();
+  }
+
+  private List<SimNode> stopTheGroupOf(long event) {
+    List<SimNode> dead = holdersOutsideTheController(event);
+    dead.forEach(SimNode::kill);
+    scenario.pass(5_000);
+    return dead;
   }
 
   @Test

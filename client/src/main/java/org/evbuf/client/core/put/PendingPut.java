@@ -219,9 +219,7 @@ final class PendingPut {
     onResult = null;
     try {
       if (caller != null) {
-        if (!offered || result.outage() == null) {
-          refusals.count(run, result);
-        }
+        refusals.onResult(this, result);
         caller.accept(result);
       }
     } catch (Throwable e) {

@@ -404,6 +404,7 @@ public final class PutAccumulator implements Relay {
     }
     if (batch == null) {
       router.dialAhead();
+      refusals.watchPuts();
       batch =
           new PutBatch(
               new Route(router, placement, slot, group), put.offered, doubted, put.deadlineMs);
