@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.evbuf.protocol.wire.Codec;
 import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.protocol.wire.Release;
 import org.junit.jupiter.api.Test;
@@ -117,10 +118,17 @@ class ScreenedCallTest {
   }
 
   @Test
-  void aRequestWeighsMoreThanItsFrameIfItHasManyParts() {
-    ByteBuf frame = frameOf(new Request.Held(nCopies(1000, batch(1, "a")), 0, 0));
+  void listsWithinListsAreBoundedTogether() {
+    Request.HeldBatch wide = batch(Limits.MAX_BATCH_FRAGMENTS, "");
+    ByteBuf one = frameOf(new Request.Held(List.of(wide), 0, 0));
+    int batchBytes = Codec.of(Request.HeldBatch.class).size(wide);
+    int batchAt = one.readableBytes() - 2 * Long.BYTES - batchBytes;
+    ByteBuf many = Unpooled.buffer().writeBytes(one, 0, batchAt - Integer.BYTES).writeInt(130);
+    for (int i = 0; i < 130; i++) {
+      many.writeBytes(one, batchAt, batchBytes);
+    }
 
-    assertThat(ScreenedCall.of(Role.READOUT, frame).heapBytes())
-        .isBetween(3L * frame.readableBytes(), 6L * frame.readableBytes());
+    assertThat(ScreenedCall.of(Role.READOUT, many.writeZero(2 * Long.BYTES)).refusal())
+        .isEqualTo(refused(Answer.INVALID, "the message has too many parts"));
   }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks through a stranger's unit before its {@link Codec} does, and makes no objects of it. It
- * holds the unit to its bounds, {@link AtMost} and {@link Within}, and works out what heap it would
+ * holds the unit to its bounds, {@link AtMost} and {@link Within}, and to the heap that it may
  * take. Forms that are only stored don't pass. Any thread may call it.
  */
 public final class Screen {
@@ -37,18 +37,16 @@ public final class Screen {
     private final ByteBuf in;
     private final Predicate<Class<?>> admits;
     private int at;
+
+    /** Roughly, and without buffers, which stay slices of the input. */
     private long heapBytes;
+
     private @Nullable Class<?> kind;
 
     private Pass(ByteBuf in, Predicate<Class<?>> admits) {
       this.in = in;
       this.admits = admits;
       at = in.readerIndex();
-    }
-
-    /** Roughly, and without buffers, which stay slices of the input. */
-    public long heapBytes() {
-      return heapBytes;
     }
 
     /** Whether that is the first {@link Tag tagged} record in the unit. */

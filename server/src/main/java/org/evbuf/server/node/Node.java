@@ -39,6 +39,7 @@ import org.evbuf.protocol.net.Transport;
 import org.evbuf.protocol.wire.MalformedException;
 import org.evbuf.server.config.DumpReceipt;
 import org.evbuf.server.config.NodeSettings;
+import org.evbuf.server.core.CallGate;
 import org.evbuf.server.core.FrameChecker;
 import org.evbuf.server.core.NodeCore;
 import org.evbuf.server.peer.Markers;
@@ -97,7 +98,9 @@ public final class Node implements AutoCloseable {
     transport = new Transport(loop, options.credentials(), memory);
     ioThreads =
         new IoThreads(
-            transport, Stream.generate(loops::next).limit(IO_THREADS).toList(), FrameChecker::new);
+            transport,
+            Stream.generate(loops::next).limit(IO_THREADS).toList(),
+            () -> CallGate.before(new FrameChecker()));
     disk = new FileDisk(file, callback -> loop.execute(() -> input(callback)), this::stop);
   }
 
@@ -131,7 +134,8 @@ public final class Node implements AutoCloseable {
     try {
       node.recover(wiring, warming);
       node.transport.nameCluster(() -> node.core().map().clusterId());
-      node.transport.listen(checked.listenAddress(), wiring.listener(node.new Guard(node.core())));
+      node.transport.listen(
+          checked.listenAddress(), wiring.listener(node.new Guard(new CallGate(node.core()))));
     } catch (IOException | RuntimeException e) {
       node.close();
       if (e.getCause() instanceof OverfilledDiskException overfilled) {

@@ -50,9 +50,7 @@ public final class ClaimHandler {
   private record Wanted(Queue queue, Optional<Runs> runs) {
     /** Roughly in KiB of heap. */
     int weight() {
-      return runs.map(
-              its -> 1 + (its.streams().size() + its.shunned().size() + its.types().size()) / 8)
-          .orElse(1);
+      return 1 + CallWeights.of(runs) / 1024;
     }
   }
 

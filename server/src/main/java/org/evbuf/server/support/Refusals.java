@@ -14,6 +14,8 @@ public final class Refusals {
   public static final Reply OVERLOADED =
       new Reply.Busy(Answer.FULL, "the node has too many calls under way");
 
+  public static final Reply PUT_UNSEEN =
+      new Reply.Busy(Answer.UNKNOWN, "the node has too many calls under way");
   public static final Reply ORDER_LAPSED =
       new Reply.Busy(Answer.NO_MAJORITY, "the order waited too long at the group's owner");
 

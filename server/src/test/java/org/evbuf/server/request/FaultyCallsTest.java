@@ -2,12 +2,15 @@ package org.evbuf.server.request;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.Call;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RefusalCounts;
@@ -16,9 +19,11 @@ import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.Runs;
+import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.wire.Codec;
 import org.evbuf.server.fuzz.LoneNode;
+import org.evbuf.server.session.ClientSession;
 import org.junit.jupiter.api.Test;
 
 /** Calls that no stock client makes. */
@@ -40,6 +45,39 @@ class FaultyCallsTest {
 
     assertThat(replies.get(0).get()).isInstanceOf(Reply.Offer.class);
     assertThat(replies.get(299).get()).isNull();
+  }
+
+  @Test
+  void aLinkThatHoardsCallsIsRefusedAndAnotherIsNot() {
+    List<String> streams = LongStream.range(0, Runs.MAX_STREAMS).mapToObj(i -> "s" + i).toList();
+    Request.Claim wide =
+        new Request.Claim(
+            Queue.READY,
+            1,
+            1000,
+            1000,
+            1,
+            Selection.NONE,
+            Optional.of(new Runs(0, 9, streams)),
+            0,
+            0,
+            true,
+            "");
+    Request.Read read =
+        new Request.Read(1, 1, 0, 0, 0, 0, Selection.of(new int[Limits.MAX_SUBDETECTORS]), 0, 1);
+    CallBudget budget = new CallBudget();
+    ClientSession hoarder = new ClientSession(null, null);
+    long bytes = CallWeights.of(new Call(1, 0, wide));
+    List<Consumer<Reply>> callers = new ArrayList<>();
+    while (budget.fits(hoarder, bytes)) {
+      callers.add(budget.take(hoarder, bytes, reply -> {}));
+    }
+
+    assertThat(callers).hasSizeBetween(100, 400);
+    assertThat(budget.fits(new ClientSession(null, null), CallWeights.of(new Call(1, 0, read))))
+        .isTrue();
+    callers.get(0).accept(new Reply.Done());
+    assertThat(budget.fits(hoarder, bytes)).isTrue();
   }
 
   @Test

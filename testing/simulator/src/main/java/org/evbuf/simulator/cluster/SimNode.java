@@ -15,6 +15,7 @@ import org.evbuf.protocol.StoredEvent;
 import org.evbuf.protocol.net.MemoryBudget;
 import org.evbuf.server.config.DumpReceipt;
 import org.evbuf.server.config.NodeSettings;
+import org.evbuf.server.core.CallGate;
 import org.evbuf.server.core.NodeCore;
 import org.evbuf.server.inspect.StoredGroups;
 import org.evbuf.server.peer.Marker;
@@ -172,7 +173,7 @@ public final class SimNode {
     configure(zone(), DumpReceipt.NONE);
     newestMap = map();
     core = started;
-    host.listen(started);
+    host.listen(new CallGate(started));
     program.setCost(cost);
     program.drive(() -> turn(started), started::dueMs);
     timeline.trace("%s starts as %d", this, started.report().id());
