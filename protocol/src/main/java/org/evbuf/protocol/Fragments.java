@@ -2,6 +2,7 @@ package org.evbuf.protocol;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import org.evbuf.protocol.wire.AtMost;
 import org.evbuf.protocol.wire.Convertible;
 import org.evbuf.protocol.wire.MalformedException;
 
@@ -13,7 +14,9 @@ import org.evbuf.protocol.wire.MalformedException;
  * row: event u64 | subdetector u16 | trigger type u8 | has a CRC u1 | length u23 | checksum u64
  * </pre>
  */
-public record Fragments(byte[] table, ByteBuf values) implements Convertible<Fragments> {
+public record Fragments(
+    @AtMost(Limits.MAX_TABLE_BYTES) byte[] table, @AtMost(Limits.MAX_BATCH_BYTES) ByteBuf values)
+    implements Convertible<Fragments> {
   public static final Fragments NONE = new Fragments(new byte[0], Unpooled.EMPTY_BUFFER);
 
   public Fragments {

@@ -40,7 +40,7 @@ final class CallWeights {
     } else if (request instanceof Request.Read read) {
       return CALL_BYTES + of(read.selection());
     } else if (request instanceof Request.Watch watch) {
-      return CALL_BYTES + of(watch.runs());
+      return (long) CALL_BYTES + of(watch.runs());
     } else if (request instanceof Request.Compare compare) {
       return CALL_BYTES + compare.table().length + of(compare.senders());
     } else if (request instanceof Request.Held held) {

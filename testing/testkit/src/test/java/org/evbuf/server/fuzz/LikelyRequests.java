@@ -25,6 +25,8 @@ import org.evbuf.protocol.WriterNews;
 
 /** Requests that a node would act on, so that an extreme field gets far. Some are very large. */
 final class LikelyRequests {
+  static final int KINDS = 14;
+
   private static final Request.Age AGE = new Request.Age(0, 5_000);
   private static final int[] ROWS = {1, 1, 100, 100, 100, 100, Limits.MAX_BATCH_FRAGMENTS};
 
@@ -39,14 +41,14 @@ final class LikelyRequests {
     this.run = run;
   }
 
-  Request next() {
+  Request next(int kind) {
     long event = run.settings().rangeWidth() * random.nextInt(50);
     int group = map.groupListOf(run)[map.placementOf(run).slotOf(event)];
     int rows = ROWS[random.nextInt(ROWS.length)];
     Request.Put put = put(group, event, rows, rows == 100 ? 10_000 : 0);
     byte[] table = put.fragments().table();
     long number = run.run();
-    return switch (random.nextInt(14)) {
+    return switch (kind) {
       case 0, 1, 2 -> put;
       case 3 -> new Request.Compare(group, number, table, AGE, put.senders());
       case 4 -> held(new Request.HeldBatch(group, number, table, AGE, put.senders()));
@@ -75,7 +77,7 @@ final class LikelyRequests {
               Optional.of(List.of(new byte[1])));
       case 11 -> report();
       case 12 -> new Request.TellLag(1, 1_000, 1 << 20);
-      default -> put(group, event, random.nextBoolean() ? 450_000 : 5_000, 0);
+      default -> put(group, event, 450_000, 0);
     };
   }
 

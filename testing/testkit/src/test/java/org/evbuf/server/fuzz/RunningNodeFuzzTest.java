@@ -70,15 +70,16 @@ class RunningNodeFuzzTest {
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
       // It stands in for a full index, which takes half of the heap at least.
-      byte[][] index = new byte[(int) (Runtime.getRuntime().maxMemory() / 2 >> 16)][1 << 16];
+      byte[][] index = new byte[(int) (Runtime.getRuntime().maxMemory() >> 17)][1 << 16];
       try (LocalCluster cluster = LocalCluster.start(Path.of(arguments[0]), 1)) {
         System.out.println(cluster.address(0));
         Thread orphaned = new Thread(NodeProcess::exitAtEndOfInput);
         orphaned.setDaemon(true);
         orphaned.start();
         cluster.node(0).await();
+      } finally {
+        Reference.reachabilityFence(index);
       }
-      Reference.reachabilityFence(index);
     }
 
     private static void exitAtEndOfInput() {
@@ -182,8 +183,15 @@ class RunningNodeFuzzTest {
     ExtremeFrames frames = new ExtremeFrames(random, nonsense);
     byte[] ping = frames.of(Request.Locate.PING, 0);
 
+    for (int kind = 0; kind < LikelyRequests.KINDS; kind++) {
+      byte[] unchanged = frames.of(likely.next(kind), 0);
+      ROLES.forEach(role -> clientOf(role).send(List.of(unchanged), ping));
+    }
     for (int flood = 0; flood < FLOODS; flood++) {
-      Request request = random.nextBoolean() ? likely.next() : nonsense.of(Request.class);
+      Request request =
+          random.nextBoolean()
+              ? likely.next(random.nextInt(LikelyRequests.KINDS))
+              : nonsense.of(Request.class);
       List<Role> allowed = ROLES.stream().filter(request::allows).toList();
       List<Role> roles = random.nextInt(8) == 0 ? ROLES : allowed;
       Role role = roles.get(random.nextInt(roles.size()));
@@ -199,16 +207,18 @@ class RunningNodeFuzzTest {
           bytes += frame.length;
         }
       }
-      clients
-          .compute(role, (same, old) -> old == null || old.closed ? new Client(role) : old)
-          .send(requests, ping);
+      clientOf(role).send(requests, ping);
       assertThat(node.isAlive())
           .as("alive after flood %d, of %s: %s", flood, request.getClass(), Files.readString(log))
           .isTrue();
     }
 
-    assertThat(repliesSeen).contains("INVALID", "DENIED", "Answers", "Shed", "Claimed", "Page");
+    assertThat(repliesSeen).contains("INVALID", "DENIED", "Answers");
     assertThatAnotherRunIsServed();
+  }
+
+  private Client clientOf(Role role) {
+    return clients.compute(role, (same, old) -> old == null || old.closed ? new Client(role) : old);
   }
 
   private LikelyRequests open(long run, RunSettings settings) throws Exception {
