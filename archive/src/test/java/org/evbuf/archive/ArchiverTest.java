@@ -288,8 +288,7 @@ class ArchiverTest {
 
   @Test
   void anEventLeavesTheBufferOnlyOnceEachOfItsStreamsHasItWithItsResult() throws Exception {
-    Path obstacle =
-        Files.createFile(Files.createDirectory(out.resolve("run-" + run)).resolve("express"));
+    Path obstacle = Files.createFile(Events.marked(out.resolve("run-" + run)).resolve("express"));
     for (int event = 1; event <= 2; event++) {
       for (int subdetector = 0; subdetector < SUBDETECTORS; subdetector++) {
         put("", event, subdetector, 10);
@@ -375,7 +374,7 @@ class ArchiverTest {
     int subdetectors = giant ? 6 : SUBDETECTORS;
     run = ++lastRun;
     client.admin().openRun(run, RunSettings.of(subdetectors)).join();
-    Path runFolder = Files.createDirectories(out.resolve("run-" + run));
+    Path runFolder = Events.marked(out.resolve("run-" + run));
     Path jets = Files.createFile(runFolder.resolve("jets"));
     for (int subdetector = 0; subdetector < subdetectors; subdetector++) {
       put("", 1, subdetector, giant ? Limits.MAX_FRAGMENT_BYTES : 100);
