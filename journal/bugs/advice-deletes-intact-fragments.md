@@ -9,7 +9,7 @@ Status: fixed
 **Cause.** An archiver gave the whole event back on `DAMAGED`, and the only way to end that was a delete by hand.
 
 **Fix.** The archiver then reads each fragment alone, and writes those that it gets into the folder `_damaged`, with state 3 for the others. The event stays in the buffer, since the error may pass, and goes to its own streams once it is whole.
-The advice is now `evbuf archive --give-up-damaged`, which deletes such an event only once that file is durable. An event that is not yet kept is to be kept first, where the advice was to delete it unread. So each event that the ledger counts as archived has all its readable fragments in a file.
+The advice is now `evbuf archive --give-up-damaged`, which deletes such an event only once that file is durable. An event that is not yet kept is to be kept first, where the advice was to delete it unread. So an event that is given up, which the ledger counts as archived, has all its readable fragments in a file.
 
 **What was rejected.**
 

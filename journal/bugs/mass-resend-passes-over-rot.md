@@ -12,6 +12,6 @@ Meanwhile: If disks may have been damaged, resend a few MB at a time, or read th
 
 **Cause.** The owner can neither read nor rewrite such a resend in time, and [a resend that is held up](mass-resend-overloads.md) costs other runs their puts.
 
-**What was tried.** See [the decision](../decisions/checksums.md#repeats).
+**What was tried.** A build in which every repeat waits for its read. With reads of 100 ms, 64,916 of 160,000 repeats then ended as `UNKNOWN`, which breaks `RETRY` for intact fragments. [The decision](../decisions/checksums.md#repeats) has the figures.
 
 **Test.** `RepeatCheckerTest.theFirstDamageIsFoundThoughTheDiskIsOutrun` is expected to fail.

@@ -12,8 +12,8 @@ Status: fixed
 
 Repeats wait for their reads without their bytes, so none is sent twice for want of room. [A mass resend that outruns the disk](mass-resend-passes-over-rot.md) is only sampled.
 
-**What failed.** The first plan was to log every such repeat anew, and read nothing. That doubles a resend's traffic, and its room until the old segments are compacted.
+**What failed.** The first plan was to log every such repeat anew, and read nothing. That was not built, as it doubles a resend's traffic, and its room until the old segments are compacted.
 
-**Cost.** A read of each repeat that has left memory, and [up to half a second](../decisions/checksums.md#repeats) for a resend on slow disks. A repeat waits while its owner's disk stalls.
+**Cost.** A read of each repeat that has left memory, and [up to a second more](../decisions/checksums.md#repeats) for a resend of 330 MB on slow disks. A repeat waits while its owner's disk stalls.
 
 **Tests.** `RepeatCheckerTest`, and `LackingPayloadsTest.aRepeatInTheLogReplacesACopyThatMayHaveRottedUnnoticed`.
