@@ -91,6 +91,7 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [The users' terms]
 
 - [The intake](decisions/intake.md): a node takes only what it can save.
 - [Shedding](decisions/shedding.md): by what a node is owed, and why it holds back late.
+- [Brakes that let go](decisions/brakes-let-go.md): a node's own load, and the two facts that set every brake.
 - [Why an overload levelled off so low](decisions/packets-are-the-limit.md): packets, the width of a range, and the runs on 15 and 30 machines.
 - [What a starved node spent its time on](decisions/signs-of-life.md): signs of life, a turn's slices and a client's sweeps.
 - [Needless calls](decisions/needless-calls.md): the roll call of readouts, and questions to a slow node.

@@ -15,7 +15,7 @@ With syncs of up to 300 ms a commit takes 0.55 s, so the window of 24 MB lets a 
 
 **Since 0.17.0** [the windows widen with slow syncs](../decisions/intake.md#what-followed). On roomy nodes the model then saves every put (`StallScenarioTest.windowsWidenForSlowSyncs`). Since the window [finds a slow disk's rate sooner](../decisions/signs-of-life.md#slow-disks), the test below passes too. That was not tried on a real slow disk.
 
-[On one host](../measurements/one-host-targets.md), nine nodes on two cores save 35 to 68% of their capacity whole in an overload. Their collapses are [explained and mended](../decisions/signs-of-life.md). And `small`, which is `ok` on 0.16.0, [has late or unsaved puts after its kill](dead-nodes-groups-split-unevenly.md), and [can go on shedding long after a burst](node-idles-while-it-sheds.md).
+[On one host](../measurements/one-host-targets.md), nine nodes on two cores save 35 to 68% of their capacity whole in an overload. Their collapses are [explained and mended](../decisions/signs-of-life.md). And `small`, which is `ok` on 0.16.0, [has late or unsaved puts after its kill](dead-nodes-groups-split-unevenly.md). Its [shedding long after a burst](node-idles-while-it-sheds.md) is mended.
 
 The rest of this file is of 0.16.0.
 

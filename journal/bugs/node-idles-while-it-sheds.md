@@ -1,18 +1,23 @@
-# After a burst of small fragments, a node can go on shedding events while it idles
+# Once a node had shed, it could go on for good, on an empty cluster with the signal down
 
-Status: open
+Status: fixed
 
-Harm: stall
+**Found by** a model, in [tracing why `small` is not `ok`](../measurements/heavy-readout.md#the-causes). The tester of flow control, a model, showed that it never ends, and why.
 
-Meanwhile: obey the busy signal, or let writers resend, as they do by default.
+**How it showed.** One client put 60,000 small fragments a second and resent what was refused. Two of three nodes froze for 25 s. Over a million fragments were still being refused 41 s after the trigger had stopped, at a fill of 4%. No saved put was lost.
 
-**Found by** a model, in [tracing why `small` is not `ok`](../measurements/heavy-readout.md#the-causes).
+**Cause.** Three rules each took shedding for a reason to shed.
 
-**How it shows.** Three nodes and their load shared four crowded cores, with fragments of 128 bytes. After a burst a node got no put for up to 6 s, and shed every event. On 16 cores nearly every put was refused for 6 to 15 s, at a third of the burst's rate. No saved put was lost.
+- A node that had held an event back in the last 2 s limited events, busy or not.
+- One that had shed took every trigger to ignore the signal, and shed events of over 2 s for their age alone.
+- Meanwhile a client named 65,536 fragments a second at most. With more, all were that old when they were named.
 
-**Cause.** Known only in part. A node sheds by what it is owed, and it counts a fragment as owed for seconds from when it hears of it, however near its deadline that is. So it keeps time free for fragments that their readouts have given up.
-Lists of held fragments are also dear, in the node and probably in the clients.
+A fragment was also owed for seconds past its deadline, and a shed event's resends were refused for 5 s.
 
-**Tried.** `70a74bafa` ended the debt at the deadline. Real nodes still idled in two runs, so it was taken back.
+**Fix.** [A node limits events only while its own queue is full and puts are late](../decisions/brakes-let-go.md), and judges each readout's trigger by itself. A client follows a full list with the next at once, unless some of it was put off. A debt ends at the deadline, and what was shed is forgotten when holding back ends.
 
-**Test.** `AdmissionTest.whatIsPastItsDeadlineIsOwedNoLonger` is expected to fail, and passes with that change. So it shows only the known part. The rest has no test but `workloads/small.json`.
+**A wrong guess** was that the debt alone did it. Ending that at the deadline (`70a74bafa`) changed nothing by itself.
+
+**Cost.** A readout that lags by over 2 s may begin events that were shed in an overload's last seconds.
+
+**Tests.** `AdmissionTest.sheddingEndsOnceTheNodeHasTimeHoweverOldAndLongTheBacklog`, `aTriggerThatHasPausedIsNotShedForAnotherThatGoesOn` and `whatIsPastItsDeadlineIsOwedNoLonger`, and `PutCreditTest.aBacklogThatOneListCannotHoldIsNamedAsFastAsTheNodeTakesIt`.

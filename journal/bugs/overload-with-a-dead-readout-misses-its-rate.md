@@ -1,10 +1,6 @@
-# A modelled overload in which a readout dies saves 5% less than its test asks, with most seeds
+# A modelled overload in which a readout dies saved 5% less than its test asks, with most seeds
 
-Status: open
-
-Harm: test
-
-Meanwhile: nothing. The rate is that of 0.17.0.
+Status: fixed
 
 **Found by** a model, when `OverloadScenarioTest.withAReadoutThatDies` failed after a change of timing.
 
@@ -12,4 +8,6 @@ Meanwhile: nothing. The rate is that of 0.17.0.
 
 **Cause.** The limit was met by that seed's luck. Where the rest goes was not traced, but 3 to 10% of the saved fragments are of [split events](onset-of-an-overload-splits-events.md).
 
-**Tests.** That test asked for only 850 for a while. It has its old limit again, since its seed gives 1,021 on `99e003de0`, and any change of timing may fail it. `thenSavesAThousandEventsASecond` holds that limit for five seeds, and is expected to fail.
+**Fix.** It went with [the change that lets brakes go](../decisions/brakes-let-go.md). Eight seeds then gave 1,331 to 1,448, beside 855 to 1,008.
+
+**Tests.** `withAReadoutThatDies`, and `thenSavesAThousandEventsASecond` for five seeds.

@@ -7,7 +7,7 @@ Where it says so below, it ran the old form on `99e003de0`. The tests that it ad
 
 | Test | What had changed | Now |
 |---|---|---|
-| `OverloadScenarioTest.withAReadoutThatDies` | It asked for 850 events a second, not 1,000 | 1,000 again, as its seed gives 1,021. That is luck: [most seeds miss it](../bugs/overload-with-a-dead-readout-misses-its-rate.md), and a test of five is still expected to fail |
+| `OverloadScenarioTest.withAReadoutThatDies` | It asked for 850 events a second, not 1,000 | 1,000 again, as its seed gives 1,021. That was luck: [most seeds missed it](../bugs/overload-with-a-dead-readout-misses-its-rate.md) until flow control was changed |
 | `ShareScenarioTest.aWaitingRunStopsOnlyItself` | It checked the cause of the first busy signal, and no longer of the one after it | The old form passes, so it checks both |
 
 ## Weaker, with an open bug

@@ -32,6 +32,9 @@ final class ArrivedPut {
   /** How long it was held up between the client and here, its socket included. */
   final int transitMs;
 
+  /** The part of that for which this node was not behind: the time of its sender's own link. */
+  int onLinkMs;
+
   final int bytes;
 
   /** What it takes of its link's credit. */
@@ -51,7 +54,9 @@ final class ArrivedPut {
   /** How long it waited here for a ruling. */
   int ruledMs;
 
+  /** Beyond the linger, as when this node gives little credit. */
   private int queuedInClientMs;
+
   private boolean replyHeld;
   private @Nullable Reply heldReply;
 
@@ -89,23 +94,18 @@ final class ArrivedPut {
     return transitMs + nowMs - arrivedMs;
   }
 
-  /**
-   * How long it waited in its client beyond the linger, as it does when this node gives little
-   * credit.
-   */
-  int queuedInClientMs() {
-    return queuedInClientMs;
-  }
-
   void excuseClientsWaitUntil(long timeMs) {
     queuedInClientMs = (int) Math.max(0, Math.min(queuedInClientMs, arrivedMs - timeMs));
   }
 
-  /**
-   * The part of {@link #sinceSentMs} that shows this node's load. A slow judge is no sign of it.
-   */
-  long heldUpMs(long nowMs) {
-    return sinceSentMs(nowMs) - ruledMs;
+  /** How long it has been held up at this node, in its socket too. A slow judge doesn't count. */
+  long hereMs(long nowMs) {
+    return sinceSentMs(nowMs) - onLinkMs - ruledMs;
+  }
+
+  /** How long it was held up before that, in its client and on its link. */
+  long atSenderMs() {
+    return (long) queuedInClientMs + onLinkMs;
   }
 
   long leftMs(long nowMs) {

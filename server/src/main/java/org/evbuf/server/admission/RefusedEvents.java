@@ -72,9 +72,10 @@ final class RefusedEvents {
     return clockMs.getAsLong() >= noRoomUntilMs;
   }
 
-  void tick() {
+  /** What was shed is refused only while the node {@code holdsBack}. */
+  void tick(boolean holdsBack) {
     long nowMs = clockMs.getAsLong();
-    shed.removeOldestWhile(bucket -> bucket.untilMs <= nowMs);
+    shed.removeOldestWhile(bucket -> !holdsBack || bucket.untilMs <= nowMs);
     for (Long2ObjectLinkedOpenHashMap<Refusal> refusals : runs.values()) {
       while (!refusals.isEmpty() && refusals.get(refusals.firstLongKey()).untilMs <= nowMs) {
         refusals.removeFirst();

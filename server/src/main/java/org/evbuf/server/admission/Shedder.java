@@ -96,7 +96,7 @@ final class Shedder {
             batch.run,
             run -> new OwedBytes(config.settings().subdetectors(), config.settings().types()));
     owed.heardMs = nowMs;
-    boolean limited = limitsEvents(queue, nowMs);
+    boolean limited = limitsEvents(queue);
     double budgetBytes = limited ? budgetBytes(queue, batch, nowMs) : 0;
     double aheadBytes = limited ? aheadBytes(owed) : 0;
     int type = TriggerTypes.UNKNOWN;
@@ -104,8 +104,8 @@ final class Shedder {
     // A batch is taken whole if need be, since its parts would each cost a put.
     boolean fits = aheadBytes <= budgetBytes && !(limited && rests.anyWaitOf(batch.run));
     // Named fragments were taken to come in time. Others may lie unread until their deadline.
-    long namedUntilMs = nowMs + (long) (MOST * batch.rememberedMs());
-    long untilMs = nowMs + batch.rememberedMs();
+    long untilMs = Math.min(nowMs + batch.rememberedMs(), batch.madeMs + batch.timeoutMs);
+    long namedUntilMs = Math.min(nowMs + (long) (MOST * batch.rememberedMs()), untilMs);
     FragmentTable rows = batch.rows;
     for (int row = 0; row < rows.count(); row++) {
       long event = rows.event(row);
@@ -134,9 +134,13 @@ final class Shedder {
     }
   }
 
-  /** A full group has its own choice of events, which needs their refusals. */
-  private boolean limitsEvents(PutQueue queue, long nowMs) {
-    return ((rate.saturated() && overload.busy()) || holdsBack(nowMs))
+  /**
+   * Only while the node itself is the limit, and never because it has shed before. A full group has
+   * its own choice of events, which needs their refusals.
+   */
+  private boolean limitsEvents(PutQueue queue) {
+    return rate.saturated()
+        && overload.busy()
         && queue.owner.health().intake() == NodeHealth.Intake.ALL;
   }
 
@@ -163,14 +167,16 @@ final class Shedder {
   /** If not, the event waits or is shed. A payload that is here already is not put off. */
   private boolean takes(PutQueue queue, Batch batch, long event, boolean fits) {
     long nowMs = clockMs.getAsLong();
-    boolean ignored = sheds(nowMs) || overload.isIgnored(batch.lastPutMs);
+    long leftMs = batch.madeMs + batch.timeoutMs - nowMs;
+    // An event with a long deadline waits its turn, until that is near.
+    boolean mayShed = overload.isIgnored(batch.lastPutMs) && leftMs <= RefusedEvents.REMEMBERED_MS;
     // Once a node sheds, an old event's other readouts would hear of it too late.
-    double oldMs = (sheds(nowMs) ? LEAST : MOST) * batch.timeoutMs;
-    if (fits && !(ignored && nowMs - batch.madeMs > oldMs)) {
+    double leastLeftMs = (1 - (sheds(nowMs) ? LEAST : MOST)) * batch.rememberedMs();
+    if (fits && !(mayShed && leftMs < leastLeftMs)) {
       return true;
     }
     heldBackMs = nowMs;
-    if (!ignored) {
+    if (!mayShed) {
       return batch.arrived;
     }
     CoverageMark.RANGE_SHED.reached();

@@ -26,6 +26,11 @@ final class LinkMeter {
   }
 
   void nextSecond() {
+    if (current.bytes == 0 && previous.busyMs >= LinkMonitor.CONGESTED_MS) {
+      // On a slow link one packet may take seconds, and its rate is not nil meanwhile.
+      current.bytes = previous.bytes;
+      current.busyMs = previous.busyMs;
+    }
     previous = current;
     current = new Second();
   }

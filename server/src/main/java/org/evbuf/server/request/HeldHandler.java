@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.server.admission.Admission;
@@ -13,7 +14,8 @@ import org.evbuf.server.session.ClientSession;
 
 /**
  * Answers a client's list of the batches that it holds. To a node that is short of time, a packet
- * costs as much as a small put, so its reply travels with the link's next one.
+ * costs as much as a small put, so its reply travels with the link's next one. That to a full list
+ * goes at once, as the client names no more until then.
  */
 final class HeldHandler {
   /** A reply waits no longer for that, nor for a group that has just become stuck. */
@@ -43,7 +45,7 @@ final class HeldHandler {
 
     void onReply(int batch, Reply reply) {
       answers[batch] = reply instanceof Reply.Answers given ? given : NO_ANSWER;
-      if (--awaited == 0 && admission.isOverloaded()) {
+      if (--awaited == 0 && admission.isOverloaded() && !isFull(held)) {
         session.runWithNextReply(this::send);
       } else if (awaited == 0) {
         send();
@@ -86,6 +88,11 @@ final class HeldHandler {
       int batch = index;
       toOwner.accept(held.batches().get(batch), reply -> gathered.onReply(batch, reply));
     }
+  }
+
+  private static boolean isFull(Request.Held held) {
+    int rows = held.batches().stream().mapToInt(batch -> batch.rows().count()).sum();
+    return rows + Limits.MAX_BATCH_FRAGMENTS > Request.Held.MAX_FRAGMENTS;
   }
 
   void tick() {

@@ -28,12 +28,18 @@ public final class PutDelay {
   private int usualMs;
   private boolean savedAny;
 
-  /** {@code inClientMs} counts for the gauges, but says nothing of this node's speed. */
-  public void onPut(long tookMs, long inClientMs) {
-    sumMs += tookMs;
+  /**
+   * A put has been committed.
+   *
+   * @param hereMs its time at this node, which shows the node's speed
+   * @param causedMs that, and what it waited elsewhere for this node
+   * @param wholeMs that, and its sender's own delay
+   */
+  public void onPut(long hereMs, long causedMs, long wholeMs) {
+    sumMs += hereMs;
     count++;
-    longest.record(tookMs + inClientMs);
-    histogram.record(tookMs + inClientMs);
+    longest.record(causedMs);
+    histogram.record(wholeMs);
   }
 
   public void onSaved(int fragments) {

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -31,7 +32,6 @@ import org.evbuf.server.support.Ticks;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Puts that come faster than the disk takes them. */
 class AdmissionTest {
@@ -47,6 +47,9 @@ class AdmissionTest {
 
   /** How long ago the readout last put anything. */
   private int idleMs;
+
+  private int heldDeadlineMs = 5000;
+  private long nextLateEvent = 200_000;
 
   private List<Supplier<Reply>> putEach(Link link, long firstEvent, int events) {
     return LongStream.range(firstEvent, firstEvent + events)
@@ -76,18 +79,26 @@ class AdmissionTest {
     return ((Reply.Answers) node.call(request)).codes();
   }
 
+  private int groupOf(long run, long event) {
+    RunRecord record = node.map().run(run).orElseThrow();
+    return node.map().groupListOf(record)[node.map().placementOf(record).slotOf(event)];
+  }
+
   /** The codes for fragments of these events, which have waited so long in their readout. */
   private byte[] heldOf(long run, int subdetector, int waitedMs, long... events) {
     byte[] table = new byte[events.length * FragmentTable.ROW_BYTES];
     for (int row = 0; row < events.length; row++) {
       FragmentTable.setRow(table, row, events[row], subdetector, Limits.MAX_FRAGMENT_BYTES, 0);
     }
-    Request.Age age = new Request.Age(waitedMs, 5000 - waitedMs);
-    RunRecord record = node.map().run(run).orElseThrow();
-    int group = node.map().groupListOf(record)[node.map().placementOf(record).slotOf(events[0])];
+    Request.Age age = new Request.Age(waitedMs, heldDeadlineMs - waitedMs);
+    int group = groupOf(run, events[0]);
     Request.HeldBatch batch = new Request.HeldBatch(group, run, table, age, List.of());
-    Reply reply = node.call(new Request.Held(List.of(batch), 0, idleMs));
-    return ((Reply.Shed) reply).batches().get(0).codes();
+    Supplier<Reply> reply = node.ask(node.connect(), new Request.Held(List.of(batch), 0, idleMs));
+    // Only an overloaded node lets its answer wait.
+    for (int tick = 0; reply.get() == null && tick < Ticks.PER_SECOND; tick++) {
+      overload(Ticks.TICK_MS);
+    }
+    return ((Reply.Shed) reply.get()).batches().get(0).codes();
   }
 
   /** Each event is more than the node saves within a deadline. */
@@ -105,17 +116,34 @@ class AdmissionTest {
 
   /** A late put lies long in its socket, so it is the node that is the limit. */
   private void saturate() {
+    putAfter(node::freeze);
+  }
+
+  /** The node is awake meanwhile, so it is the put's link that is slow. */
+  private void putOverASlowLink() {
+    putAfter(this::pass);
+  }
+
+  private void putAfter(IntConsumer transit) {
+    long lightRun = 9;
+    if (node.map().run(lightRun).isEmpty()) {
+      node.call(new Request.OpenRun(lightRun, RunSettings.of(1).withRangeWidth(1 << 20)));
+    }
+    int group = groupOf(lightRun, nextLateEvent);
     Link link = node.connect();
-    for (int inSocketMs : new int[] {0, SaveRate.QUEUE_MS}) {
-      Request.Put put = node.put(200_000 + inSocketMs, 1, inSocketMs * 500);
+    for (int transitMs : new int[] {0, SaveRate.QUEUE_MS}) {
+      Request.Put put = node.put(nextLateEvent++, 1, transitMs * 500);
       Request.Age age = new Request.Age(2900, 2100, 1_000_000);
-      pass(inSocketMs);
-      assertThat(
-              node.ask(
-                  link, new Request.Put(put.group(), put.run(), put.fragments(), age, List.of())))
+      transit.accept(transitMs);
+      assertThat(node.ask(link, new Request.Put(group, lightRun, put.fragments(), age, List.of())))
           .matches(AdmissionTest::saved);
     }
     node.tick();
+  }
+
+  /** For so many spells of 0.6 s. */
+  private void stayOverloaded(int spells) {
+    IntStream.range(0, spells).forEach(spell -> saturate());
   }
 
   @Test
@@ -253,8 +281,9 @@ class AdmissionTest {
     assertThat(held(0, 0, manyEvents(1))).endsWith(FULL);
     for (int event = 200; event < 203; event++) {
       assertThat(held(0, 0, event)).containsExactly(FULL);
-      pass(1100);
+      stayOverloaded(1);
     }
+    stayOverloaded(1);
     assertThat(held(0, 0, 300)).containsExactly(TAKEN);
   }
 
@@ -262,31 +291,75 @@ class AdmissionTest {
   void whatAReadoutHasYetToNameIsOwedUntilItsDeadline() {
     node = LoneNode.formed(1 << 20, RunSettings.of(2).withRangeWidth(1 << 20));
     overload(1500);
+    stayOverloaded(4);
+    assertThat(held(1, 0, 50_000)).as("it shows its fragments' size").containsExactly(TAKEN);
     saturate();
-    assertThat(held(1, 0, 100_000)).as("it shows its fragments' size").containsExactly(TAKEN);
-    for (int event = 200; event < 203; event++) {
+    assertThat(codes(aged(node.put(0, 100, 1), 10))).startsWith(SAVED).endsWith(FULL);
+    for (int event = 200; event < 205; event++) {
+      stayOverloaded(1);
       assertThat(held(0, 0, event)).as("event " + event).containsExactly(FULL);
-      pass(800);
     }
-    pass(1000);
+    stayOverloaded(1);
     assertThat(held(0, 0, 300)).containsExactly(TAKEN);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/node-idles-while-it-sheds.md",
-      withExceptions = AssertionError.class)
   void whatIsPastItsDeadlineIsOwedNoLonger() {
     node = LoneNode.formed(1 << 20, RunSettings.of(2).withRangeWidth(1 << 20));
     overload(1500);
     saturate();
     int waitedMs = 2_600;
     assertThat(held(0, waitedMs, manyEvents(1))).startsWith(TAKEN).endsWith(FULL);
-    for (int ageMs = waitedMs; ageMs < 5_000; ageMs += 400) {
+    for (int ageMs = waitedMs; ageMs < 5_000; ageMs += 900) {
       held(0, 0, ageMs + 10_000);
-      pass(400);
+      stayOverloaded(1);
     }
     assertThat(held(0, 0, 300)).as("a new event, once those have expired").containsExactly(TAKEN);
+  }
+
+  @Test
+  void sheddingEndsOnceTheNodeHasTimeHoweverOldAndLongTheBacklog() {
+    overload(1500);
+    saturate();
+    assertThat(held(0, 3500, manyEvents(1))).containsOnly(FULL);
+
+    for (int list = 2; list <= 4; list++) {
+      overload(700);
+      assertThat(held(0, 3500, manyEvents(1000L * list + 1))).containsOnly(TAKEN);
+    }
+    assertThat(held(0, 0, manyEvents(1))).as("the resends").containsOnly(TAKEN);
+  }
+
+  @Test
+  void eventsWithALongDeadlineWaitUntilThatIsNear() {
+    overload(1500);
+    saturate();
+    heldDeadlineMs = 60_000;
+    assertThat(held(0, 45_000, manyEvents(1))).startsWith(TAKEN).endsWith(LATER);
+    saturate();
+    assertThat(held(0, 56_000, manyEvents(1))).endsWith(FULL);
+  }
+
+  @Test
+  void aTriggerThatHasPausedIsNotShedForAnotherThatGoesOn() {
+    overload(1500);
+    saturate();
+    assertThat(held(0, 0, manyEvents(1))).endsWith(FULL);
+
+    idleMs = 2000;
+    assertThat(held(0, 2000, manyEvents(401))).containsOnly(LATER);
+  }
+
+  @Test
+  void aReadoutsSlowLinkAndOldBacklogHoldNoWorkerBack() {
+    for (int put = 0; put < 20; put++) {
+      putOverASlowLink();
+    }
+
+    Request claim = new Request.Claim(Queue.READY, 1, 10_000, 1, Selection.of());
+    for (int claims = 0; claims < 10; claims++) {
+      assertThat(node.ask(node.connect(), claim).get()).isInstanceOf(Reply.Claimed.class);
+    }
   }
 
   @Test
@@ -328,6 +401,7 @@ class AdmissionTest {
     overload(500);
     assertThat(held(0, 3500, manyEvents(1))).doesNotContain(FULL);
     overload(1000);
+    saturate();
     assertThat(held(0, 3500, manyEvents(400))).endsWith(FULL);
   }
 
@@ -338,7 +412,8 @@ class AdmissionTest {
           .containsExactly(SAVED);
       pass(i % 10 == 0 ? Ticks.TICK_MS : 0);
     }
-    saturate();
+    putOverASlowLink();
+    overload(800);
     assertThat(held(0, 3500, manyEvents(1))).containsOnly(TAKEN);
   }
 

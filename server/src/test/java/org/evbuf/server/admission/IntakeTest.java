@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
@@ -98,7 +99,43 @@ class IntakeTest {
   }
 
   @Test
+  void oneStallDoesNotEvenHalveTheRate() {
+    saves(40 * MB, 10, false);
+    nowMs += 3_000;
+    rate.onCommitted(BATCH, 3_000, 3_000, nowMs);
+    rate.tick();
+
+    assertThat(rate.bytesPerMs() * 1000).isGreaterThan(20 * MB);
+  }
+
+  @Test
+  void aNodeIsSaturatedOnlyWhileItsPutsQueue() {
+    saves(40 * MB, 10, true);
+    assertThat(rate.saturated()).isTrue();
+
+    IntStream.range(0, Ticks.PER_SECOND).forEach(tick -> rate.tick());
+    assertThat(rate.saturated()).isFalse();
+  }
+
+  @Test
+  void soIsOneThatIsTooQuickForItsWindowToHoldALongQueue() {
+    saves(500 * MB, 90, false);
+
+    assertThat(rate.saturated()).isTrue();
+  }
+
+  @Test
+  void aBacklogThatWaitsForItsOwnLinkTakesNoCreditFromOthers() {
+    List<ClientSession> links = links(2);
+    intake.onPut(links.get(0), BATCH, 500 * MB);
+    intake.onPut(links.get(1), BATCH, BATCH);
+
+    assertThat(intake.creditOf(links.get(1))).isGreaterThan((int) (0.4 * rate.windowBytes()));
+  }
+
+  @Test
   void aLinkThatIsBehindGetsMore() {
+    saves(20 * MB, 100, true);
     List<ClientSession> links = links(2);
     intake.onPut(links.get(0), BATCH, 2 * BATCH);
     intake.onPut(links.get(1), BATCH, 8 * BATCH);

@@ -29,11 +29,11 @@ class RefusedEventsTest {
     refused.onNoRoom(RUN, EVENT, 0);
     nowMs = RefusedEvents.REMEMBERED_MS - 1;
     refused.onNoRoom(RUN, EVENT, 1);
-    refused.tick();
+    refused.tick(true);
     assertThat(refused.lacksAnother(RUN, EVENT, 1)).isTrue();
 
     nowMs++;
-    refused.tick();
+    refused.tick(true);
     assertThat(refused.lacksAnother(RUN, EVENT, 1)).isFalse();
   }
 }

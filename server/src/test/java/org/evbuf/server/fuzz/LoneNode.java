@@ -171,6 +171,15 @@ public final class LoneNode {
     return reply;
   }
 
+  public long nowMs() {
+    return nowMs;
+  }
+
+  /** Lets time pass without a turn, so that what comes next has lain in its socket. */
+  public void freeze(int ms) {
+    nowMs += ms;
+  }
+
   public void tick() {
     nowMs += Ticks.TICK_MS;
 

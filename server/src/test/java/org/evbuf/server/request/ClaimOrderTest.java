@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -40,14 +41,18 @@ class ClaimOrderTest {
 
   /** Puts have waited so long that it has no time to spare, but it still serves workers. */
   private void beBusyFor(int ms) {
-    for (int put = 0; put < 10 * ms / Ticks.TICK_MS; put++) {
-      Request.Put fresh = node.put(nextEvent++, 1, 1);
-      Request.Age late = new Request.Age(2 * Load.FULL_MS, 5_000);
-      node.call(new Request.Put(fresh.group(), fresh.run(), fresh.fragments(), late, List.of()));
-      if (put % 10 == 0) {
-        node.tick();
-      }
+    node.call(putSentNow());
+    for (int passedMs = 0; passedMs < ms; passedMs += 2 * Load.FULL_MS) {
+      List<Request> puts = Stream.generate(this::putSentNow).limit(100).toList();
+      node.freeze(2 * Load.FULL_MS);
+      node.callTogether(puts);
     }
+  }
+
+  private Request putSentNow() {
+    Request.Put put = node.put(nextEvent++, 1, 1);
+    Request.Age age = new Request.Age(0, 5_000, node.nowMs());
+    return new Request.Put(put.group(), put.run(), put.fragments(), age, List.of());
   }
 
   @Test

@@ -20,7 +20,7 @@ class PutDelayTest {
   @Test
   void timeInTheClientSaysNothingOfThisNode() {
     for (int period = 0; period < 5; period++) {
-      delay.onPut(10, 2_000);
+      delay.onPut(10, 2_010, 9_000);
       endPeriod();
     }
 
@@ -30,7 +30,7 @@ class PutDelayTest {
 
   private void periods(int... tookMs) {
     for (int each : tookMs) {
-      delay.onPut(each, 0);
+      delay.onPut(each, each, each);
       endPeriod();
     }
   }

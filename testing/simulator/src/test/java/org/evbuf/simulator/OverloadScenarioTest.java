@@ -179,11 +179,7 @@ public class OverloadScenarioTest {
     assertLevelsOff(DYING);
   }
 
-  /** One run in six gets there by chance, but not all of these. */
   @Test
-  @ExpectedToFail(
-      value = "journal/bugs/overload-with-a-dead-readout-misses-its-rate.md",
-      withExceptions = AssertionError.class)
   void thenSavesAThousandEventsASecond() {
     for (long seed = 1; seed <= 5; seed++) {
       assertThat(DYING.run(seed).wholePerS()).isGreaterThan(1_000);

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -20,6 +22,9 @@ public final class HeldBatches {
   public record Keys(
       RetryingCall batch, Request.HeldBatch request, Consumer<Reply.Answers> onAnswers) {}
 
+  /** A waiting batch. Its keys are gathered only if the list has room for them. */
+  public record Unnamed(long deadlineMs, Supplier<Keys> keys) {}
+
   /** Of a put's time. The busy signal rises then, and most of the time is still left. */
   private static final double TOLD_AT = 0.2;
 
@@ -31,6 +36,9 @@ public final class HeldBatches {
   private long toldMs = Long.MIN_VALUE / 2;
   private long fullMs = Long.MIN_VALUE / 2;
   private boolean telling;
+
+  /** Whether the last list had no room for all batches, and the node has put none of it off. */
+  private boolean goesOn;
 
   HeldBatches(ClientContext context, NodeConnection connection) {
     this.context = context;
@@ -49,12 +57,12 @@ public final class HeldBatches {
 
   /**
    * A node that is short of time gets few lists, and best in a put's packet. One that only lacks
-   * room gets them at once.
+   * room gets them at once, and so does one that has settled all of a full list.
    */
   boolean isDue(RetryingCall oldest, boolean shortOfTime, boolean sharesPacket) {
     if (telling || !connection.mayTry()) {
       return false;
-    } else if (!shortOfTime && isFull()) {
+    } else if (goesOn || (!shortOfTime && isFull())) {
       return true;
     }
     double gapMs = Math.min(TOLD_AT * context.timeoutMs(), LATEST_MS);
@@ -64,19 +72,22 @@ public final class HeldBatches {
     return context.nowMs() - sinceMs >= (sharesPacket ? 0.75 : 1) * gapMs && connection.usable();
   }
 
-  void tell(List<Keys> batches, Runnable onNamed) {
+  void tell(List<Unnamed> batches, Runnable onNamed) {
+    goesOn = false;
     toldMs = context.nowMs();
     if (batches.isEmpty()) {
       return;
     }
-    batches.sort(Comparator.comparingLong(keys -> keys.batch.deadlineMs));
+    batches.sort(Comparator.comparingLong(Unnamed::deadlineMs));
     List<Keys> told = new ArrayList<>();
     int rows = 0;
-    for (Keys batch : batches) {
-      rows += batch.request.rows().count();
-      if (rows <= Request.Held.MAX_FRAGMENTS) {
-        told.add(batch);
+    for (Unnamed batch : batches) {
+      Keys keys = batch.keys.get();
+      rows += keys.request.rows().count();
+      if (rows > Request.Held.MAX_FRAGMENTS) {
+        break;
       }
+      told.add(keys);
     }
     List<Request.HeldBatch> requests = told.stream().map(Keys::request).toList();
     telling = true;
@@ -94,6 +105,7 @@ public final class HeldBatches {
             } finally {
               telling = false;
             }
+            goesOn = told.size() < batches.size() && putsNoneOff(reply);
             onNamed.run();
           }
 
@@ -103,6 +115,16 @@ public final class HeldBatches {
             fullMs = Long.MIN_VALUE / 2;
           }
         });
+  }
+
+  private static boolean putsNoneOff(Reply reply) {
+    return reply instanceof Reply.Shed shed
+        && shed.batches().stream().noneMatch(HeldBatches::putsAnyOff);
+  }
+
+  private static boolean putsAnyOff(Reply.Answers answers) {
+    byte[] codes = answers.codes();
+    return IntStream.range(0, codes.length).anyMatch(row -> codes[row] == Reply.Answers.LATER);
   }
 
   private void pass(List<Reply.Answers> answers, List<Keys> told) {

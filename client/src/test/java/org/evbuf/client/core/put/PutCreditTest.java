@@ -6,7 +6,9 @@ import static org.evbuf.client.core.FakeCluster.RUN;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import org.evbuf.client.EvbufClient;
 import org.evbuf.client.PutResult;
 import org.evbuf.client.core.FakeNode;
 import org.evbuf.protocol.Answer;
@@ -107,12 +109,15 @@ class PutCreditTest extends PutFixture {
   }
 
   private Reply takingOnlyOne(Request.Held held) {
+    return answering(held, each -> each == event + 1 ? Reply.Answers.AGAIN : Reply.Answers.LATER);
+  }
+
+  private static Reply answering(Request.Held held, LongFunction<Byte> codeOfEvent) {
     List<Reply.Answers> answers = new ArrayList<>();
     for (Request.HeldBatch batch : held.batches()) {
       byte[] codes = new byte[batch.rows().count()];
       for (int row = 0; row < codes.length; row++) {
-        codes[row] =
-            batch.rows().event(row) == event + 1 ? Reply.Answers.AGAIN : Reply.Answers.LATER;
+        codes[row] = codeOfEvent.apply(batch.rows().event(row));
       }
       answers.add(new Reply.Answers(codes, 0, ""));
     }
@@ -187,6 +192,37 @@ class PutCreditTest extends PutFixture {
     owner.script = request -> null;
     assertThat(loop.await(client.put(RUN, event + 2, 0, new byte[1]))).matches(PutResult::saved);
     assertThat(owner.received(Request.Put.class)).hasSize(2);
+  }
+
+  @Test
+  void aBacklogThatOneListCannotHoldIsNamedAsFastAsTheNodeTakesIt() {
+    assertThat(listsOfALongBacklog(Reply.Answers.AGAIN)).isEqualTo(3);
+  }
+
+  @Test
+  void butWhatTheNodePutsOffIsNotNamedAgainAtOnce() {
+    assertThat(listsOfALongBacklog(Reply.Answers.LATER)).isOne();
+  }
+
+  /** The long lists in the time for one, if the node answers each fragment so. */
+  private int listsOfALongBacklog(byte code) {
+    EvbufClient roomy = cluster.client();
+    loop.await(roomy.put(RUN, event, 0, new byte[1]));
+    owner.script =
+        request -> request instanceof Request.Held held ? answering(held, any -> code) : null;
+    owner.announce(new Reply.Holds(List.of(), true));
+    loop.pass(20);
+    owner.freeze();
+    for (int put = 0; put < 5 * Request.Held.MAX_FRAGMENTS / 2; put++) {
+      roomy.put(RUN, event + 1, 0, new byte[1], result -> {});
+    }
+    loop.pass(20);
+    owner.thaw();
+    loop.pass(1_200);
+    return (int)
+        owner.received(Request.Held.class).stream()
+            .filter(held -> held.batches().size() > 4)
+            .count();
   }
 
   @Test

@@ -377,6 +377,22 @@ class SeedCheckTest {
   }
 
   @Test
+  void putsThatWereDeniedKeepNoCredit() {
+    EvbufClient client = pausedReadout(3);
+    replaceCredentials(3, Links.RESET_WHEN_USED);
+    for (int i = 0; i < 100; i++) {
+      client.put(FakeCluster.RUN, cluster.firstEventOf(1), 0, new byte[20_000], result -> {});
+      cluster.loop.pass(100);
+    }
+    cluster.nodes.forEach(node -> node.denies = false);
+    cluster.loop.pass(10_000);
+
+    var large = client.put(FakeCluster.RUN, cluster.firstEventOf(1), 0, new byte[100_000]);
+    cluster.loop.pass(1_000);
+    assertThat(large).isCompletedWithValueMatching(result -> result.answer() == Answer.SAVED);
+  }
+
+  @Test
   void seedsOfAnotherReleaseAndClusterStopPutsButNotForGood() {
     EvbufClient client = pausedReadout(3);
     cluster.nodes.forEach(node -> node.refusal = Link.Ending.MISMATCHED);
