@@ -99,7 +99,7 @@ class DamagedEventTest {
   void itIsGivenUpOnlyOnceTheRestIsInAFile() throws Exception {
     keepEvent(VALUE_BYTES);
     ArchiveOptions options = options().givingUpDamaged();
-    Path obstacle = Files.createDirectories(out.resolve("run-1")).resolve("_damaged");
+    Path obstacle = Events.marked(out.resolve("run-1")).resolve("_damaged");
     Files.createFile(obstacle);
 
     archiveUntil(options, archiver -> archiver.totals().failedFiles() >= 2);
