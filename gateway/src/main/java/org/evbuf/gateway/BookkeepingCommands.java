@@ -1,6 +1,7 @@
 package org.evbuf.gateway;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.evbuf.client.Admin;
@@ -8,6 +9,7 @@ import org.evbuf.client.Sample;
 import org.evbuf.protocol.Gap;
 import org.evbuf.protocol.HeldEvent;
 import org.evbuf.protocol.Queue;
+import org.evbuf.protocol.Request;
 import org.evbuf.protocol.Selection;
 import org.evbuf.protocol.SpanLedger;
 
@@ -21,6 +23,11 @@ final class BookkeepingCommands {
     long firstEvent = arguments.event("first-event");
     long lastEvent = arguments.event("last-event");
     arguments.end();
+    Request count = new Request.CountSpan(0, run, firstEvent, lastEvent);
+    Optional<Result> denial = session.denialOf(() -> "EV.LEDGER for part of a run", count::allows);
+    if (denial.isPresent()) {
+      return CompletableFuture.completedFuture(denial.get());
+    }
     return ReadAccount.run(
         session,
         reads ->

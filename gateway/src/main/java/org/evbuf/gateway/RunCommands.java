@@ -11,7 +11,6 @@ import org.evbuf.protocol.KeptSpan;
 import org.evbuf.protocol.Ledger;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.PartialStream;
-import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunChange;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.protocol.TriggerType;
@@ -201,10 +200,7 @@ final class RunCommands {
   static CompletableFuture<Result> ledger(Session session, Arguments arguments) {
     long run = arguments.run();
     if (arguments.remaining() > 0) {
-      return session
-          .denialOf(() -> "EV.LEDGER for a span", new Request.CountSpan(0, 0, 0, 0)::allows)
-          .map(CompletableFuture::completedFuture)
-          .orElseGet(() -> BookkeepingCommands.ledger(session, run, arguments));
+      return BookkeepingCommands.ledger(session, run, arguments);
     }
     return ReadAccount.run(
         session, reads -> reads.ledger(run).thenApply(ledger -> out -> write(out, ledger)));

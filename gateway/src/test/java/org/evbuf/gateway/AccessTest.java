@@ -175,6 +175,17 @@ class AccessTest {
     }
   }
 
+  /** That is how the C++ and Python libraries count a run. */
+  @ParameterizedTest
+  @CsvSource({"8001, WORKER", "8002, ARCHIVER"})
+  void whoeverMayCountARunMayNameItAsTheSpanOfAllEvents(int run, Role role) throws IOException {
+    site.operator.admin().openRun(run, RunSettings.of(1)).join();
+    try (Wire wire = connect(site.gateway(role))) {
+      assertThat(wire.call("AUTH", password(role))).isEqualTo("+OK");
+      assertThat(wire.ask("EV.LEDGER " + run + " 0 18446744073709551615")).startsWith("[begun, 0");
+    }
+  }
+
   /** Tokens count up, so a filter can guess an archiver's. */
   @ParameterizedTest
   @CsvSource({
