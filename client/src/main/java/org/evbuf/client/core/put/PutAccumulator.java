@@ -208,6 +208,10 @@ public final class PutAccumulator implements Relay {
     try {
       ClientContext.check("the run number", put.run, 0, Limits.MAX_RUN);
       ClientContext.check("a fragment's size in bytes", put.length, 0, Limits.MAX_FRAGMENT_BYTES);
+      if (put.type == null || put.readout == null) {
+        throw ClientContext.invalid(
+            (put.type == null ? "the trigger type" : "the readout's name") + " is null");
+      }
     } catch (EvbufException e) {
       put.refuse(e.answer(), e.detail());
       return;

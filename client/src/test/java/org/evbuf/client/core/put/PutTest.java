@@ -183,4 +183,13 @@ class PutTest extends PutFixture {
     loop.pass(10_000);
     assertThat(cluster.nodes).noneMatch(FakeNode::linked);
   }
+
+  @Test
+  @SuppressWarnings("NullAway") // As from a lookup that missed.
+  void aNullTypeFailsOnlyItsOwnPut() {
+    CompletableFuture<PutResult> untyped = client.put(RUN, event, 0, null, new byte[1]);
+    assertThat(loop.await(put()).saved()).isTrue();
+    assertThat(loop.await(untyped).answer()).isEqualTo(Answer.INVALID);
+    assertThat(untyped.join().message()).isEqualTo("the trigger type is null");
+  }
 }
