@@ -132,7 +132,7 @@ record Verb(String usage, @Nullable Predicate<Role> allows, Overlap overlap, Han
               LoopCommands::holds),
           of("EV.NEXT", ACT, Overlap.NONE, LoopCommands::next),
           of(
-              "EV.TELL loop ALIVE|STOP|STALLED ms|DONE token|command run event token"
+              "EV.TELL loop ALIVE|STOP|PAUSE|RESUME|STALLED ms|DONE token|command run event token"
                   + " [streams [result]]",
               ACT,
               Overlap.GATHERED,
