@@ -38,8 +38,8 @@ import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
 import org.evbuf.server.replica.StoredEntry;
-import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.store.Space;
+import org.evbuf.server.support.ClientLink;
 import org.evbuf.server.support.Refusals;
 import org.jspecify.annotations.Nullable;
 
@@ -336,7 +336,7 @@ public final class ControllerService {
    * @param lasts whether an order may still act when the edits before it have committed
    */
   public void handle(
-      ClientSession link,
+      ClientLink link,
       Request.ToController request,
       Request.@Nullable Ticketed send,
       BooleanSupplier lasts,

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.WriterNews;
-import org.evbuf.server.session.ClientSession;
+import org.evbuf.server.support.ClientLink;
 import org.evbuf.server.support.Refusals;
 
 /**
@@ -19,9 +19,9 @@ import org.evbuf.server.support.Refusals;
 final class ReportQueue {
   record Waiting(Request.ReportRefusals request, Consumer<Reply> caller) {}
 
-  private final Map<ClientSession, Waiting> byLink = new LinkedHashMap<>();
+  private final Map<ClientLink, Waiting> byLink = new LinkedHashMap<>();
 
-  void add(ClientSession link, Request.ReportRefusals request, Consumer<Reply> caller) {
+  void add(ClientLink link, Request.ReportRefusals request, Consumer<Reply> caller) {
     Waiting former = byLink.put(link, new Waiting(request, caller));
     if (former != null) {
       former.caller.accept(Refusals.OVERLOADED);
@@ -48,7 +48,7 @@ final class ReportQueue {
         all.remove();
       }
     }
-    byLink.keySet().removeIf(ClientSession::closed);
+    byLink.keySet().removeIf(ClientLink::closed);
     return taken;
   }
 

@@ -16,8 +16,8 @@ import org.evbuf.protocol.SeenEvents;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.controller.RunSummaries;
 import org.evbuf.server.replica.ControllerReplica;
-import org.evbuf.server.session.ClientSession;
 import org.evbuf.server.store.Space;
+import org.evbuf.server.support.ClientLink;
 import org.evbuf.server.support.Refusals;
 
 /**
@@ -56,7 +56,7 @@ public final class RunRecorder {
     this.gossip = gossip;
   }
 
-  void add(ClientSession link, Request.ReportRefusals request, Consumer<Reply> caller) {
+  void add(ClientLink link, Request.ReportRefusals request, Consumer<Reply> caller) {
     request.writers().forEach(silences::onNews);
     waiting.add(link, request, caller);
   }

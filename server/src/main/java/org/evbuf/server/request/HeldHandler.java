@@ -1,8 +1,8 @@
 package org.evbuf.server.request;
 
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -55,6 +55,8 @@ final class HeldHandler {
     void send() {
       if (!sent) {
         sent = true;
+        // Its list may be large, and no budget counts it from here on.
+        unsent.remove(this);
         Arrays.setAll(
             answers,
             batch ->
@@ -68,7 +70,7 @@ final class HeldHandler {
 
   private final Admission admission;
   private final LongSupplier clockMs;
-  private final Deque<Gathered> unsent = new ArrayDeque<>();
+  private final Set<Gathered> unsent = new LinkedHashSet<>();
 
   HeldHandler(Admission admission, LongSupplier clockMs) {
     this.admission = admission;
@@ -96,8 +98,8 @@ final class HeldHandler {
   }
 
   void tick() {
-    while (!unsent.isEmpty() && unsent.element().dueMs <= clockMs.getAsLong()) {
-      unsent.remove().send();
+    while (!unsent.isEmpty() && unsent.iterator().next().dueMs <= clockMs.getAsLong()) {
+      unsent.iterator().next().send();
     }
   }
 }
