@@ -58,6 +58,7 @@ final class Findings {
     if (!groupsStopped) {
       cluster.nodesMissing();
     }
+    EndingFindings.heldUp(sample, found);
     cluster.zonesOut();
     events.timeouts(sample.map());
     eachRun(moving, found, events::stuck);

@@ -117,6 +117,7 @@ final class ModelCluster {
 
   int level = NodeReport.FLOW_LEVEL;
   long heldInReadoutsBytes;
+  List<Long> heldEndings = List.of();
 
   /** By stage, the events that enter and leave it each second, unless it is the only one. */
   final Map<Integer, long[]> passages = new HashMap<>();
@@ -468,7 +469,7 @@ final class ModelCluster {
         NodeReport.Kin.NONE,
         dropped.getOrDefault(node, DroppedPuts.NONE),
         NodeRelease.PLAIN,
-        new NodeReport.Flow(heldInReadoutsBytes, 0));
+        new NodeReport.Flow(heldInReadoutsBytes, 0, heldEndings));
   }
 
   private long waitingIn(String stage) {

@@ -147,6 +147,13 @@ class RankedListTest {
   }
 
   @Test
+  void aCloseThatWaitsForHeldPutsSaysSoAndHowToEndIt() {
+    cluster.heldEndings = List.of(7L);
+    assertThat(SummaryText.of(cluster.diagnose()))
+        .contains("the close in run 7 waits, as readouts may have puts", "evbuf run close 7");
+  }
+
+  @Test
   void aCountdownBeginsOnlyOnceItIsNearTheTruth() {
     cluster.arriving = cluster.building = cluster.filtering = 8;
     cluster.ready = 85_000;

@@ -83,9 +83,10 @@ public record NodeReport(
    *
    * @param heldBytes the unsaved puts for this node, as their readouts have last said
    * @param shedFragments refused in an overload since the process started
+   * @param heldEndings if it is the controller: the runs in which an ending's wait stands still
    */
-  public record Flow(long heldBytes, long shedFragments) {
-    public static final Flow NONE = new Flow(0, 0);
+  public record Flow(long heldBytes, long shedFragments, List<Long> heldEndings) {
+    public static final Flow NONE = new Flow(0, 0, List.of());
   }
 
   /**

@@ -76,6 +76,7 @@ public final class Reporter {
   private final CapacityMonitor capacity;
   private final BusyGossip gossip;
   private final Supplier<NodeRelease> release;
+  private final Supplier<List<Long>> heldEndings;
   private final CountHistory history;
   private final RecentRefusals refusals = new RecentRefusals();
 
@@ -108,7 +109,9 @@ public final class Reporter {
       Replicas replicas,
       CapacityMonitor capacity,
       BusyGossip gossip,
-      Supplier<NodeRelease> release) {
+      Supplier<NodeRelease> release,
+      Supplier<List<Long>> heldEndings) {
+    this.heldEndings = heldEndings;
     this.release = release;
     this.self = self;
     this.settings = settings;
@@ -225,7 +228,7 @@ public final class Reporter {
         new NodeReport.Kin(store.log().erased(), settings.nextOnServer(), settings.boot().get()),
         replicas.dropped.counts(),
         release.get(),
-        new NodeReport.Flow(stats.heldInReadoutsBytes, stats.shedFragments));
+        new NodeReport.Flow(stats.heldInReadoutsBytes, stats.shedFragments, heldEndings.get()));
   }
 
   private List<LoggedRun> forgotten() {
