@@ -8,8 +8,8 @@ Status: fixed
 
 **Cause.** A put's time in its client and on its link counted as the node's load, as its queue in the save rate, and as its speed. The readout's backlog also took most of the window as credit, and its wait put off the end of every lease.
 
-**Fix.** [A put's time is split](../decisions/brakes-let-go.md) into the node's part and the sender's. The second counts only while the node is saturated, and so does a backlog against others' credit. The farm then took 1,332 events a second, and the signal rose at a fifth of that readout's own deadline.
+**Fix.** [A put's time is split](../decisions/brakes-let-go.md) into the node's part and the sender's. The second counts only while the node is saturated, and so does a backlog against others' credit. The farm then took 1,332 events a second, and the signal rose at a fifth of that readout's own deadline. Nodes report the sender's part for each readout, so the status names it in place of the nodes.
 
 **Cost.** If all readouts share a slow link that the nodes' peers don't use, nothing is shed, and only the signal keeps events whole. A run's timeout no longer waits for a slow readout of an idle node.
 
-**Tests.** `AdmissionTest.aReadoutsSlowLinkAndOldBacklogHoldNoWorkerBack`, `IntakeTest.aBacklogThatWaitsForItsOwnLinkTakesNoCreditFromOthers` and `OverloadDetectorTest.aSlowLinkIsJudgedByItsOwnDeadline`.
+**Tests.** `ReadoutsTest.aReadoutWhoseOwnLinkRaisesTheSignalIsNamedInPlaceOfTheNodes`, `AdmissionTest.aReadoutsSlowLinkAndOldBacklogHoldNoWorkerBack`, `IntakeTest.aBacklogThatWaitsForItsOwnLinkTakesNoCreditFromOthers` and `OverloadDetectorTest.aSlowLinkIsJudgedByItsOwnDeadline`.

@@ -293,7 +293,7 @@ final class ClusterFindings {
               + RoomFindings.firstQuiet(facts.runs()),
           RoomFindings.LOOK_FOR_A_STALL + room.makeRoom());
     } else if (cause == BusySignal.Cause.OVERLOADED) {
-      addBusy(cause, 1, "puts take too long" + heldInReadouts(), LOWER_LOAD);
+      latePuts();
     } else if (cause == BusySignal.Cause.STOPPED && map.runsLackingJudges().isEmpty()) {
       addBusy(
           cause,
@@ -307,6 +307,18 @@ final class ClusterFindings {
     } else if (nearlyFull) {
       found.add(acute(Words.lower(BusySignal.Cause.FULL), permille, level, room.makeRoom()));
     }
+  }
+
+  private void latePuts() {
+    List<String> late = ReadoutFindings.lateByThemselves(facts);
+    String whose = late.isEmpty() ? "" : " to come from " + Words.named("readout", late);
+    addBusy(
+        BusySignal.Cause.OVERLOADED,
+        1,
+        "puts take too long" + whose + heldInReadouts(),
+        late.isEmpty()
+            ? LOWER_LOAD
+            : "The nodes have time. Check the late readout and its network, or lower its rate.");
   }
 
   private String heldInReadouts() {

@@ -162,7 +162,10 @@ final class NodeMetrics extends Metrics {
         "slowest_read_seconds",
         "The longest recent read from the disk.",
         now.slowestReadMs() / 1e3);
-    gauge("slowest_put_seconds", "The longest recent put.", now.slowestPutMs() / 1e3);
+    gauge(
+        "slowest_put_seconds",
+        "The longest that a recent put waited for this node.",
+        now.slowestPutMs() / 1e3);
     gauge("oldest_ready_seconds", "The longest wait for a worker.", now.oldestReadyMs() / 1e3);
     gauge("oldest_kept_seconds", "The longest wait for an archiver.", now.oldestKeptMs() / 1e3);
     gauge(

@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param lastEvent the highest that it has sent; text, as JSON numbers can't hold 64 bits
  * @param silentMs since its last fragment came
- * @param lagMs how long after their events' first fragments its own have lately come
+ * @param lagMs how long after their events' first fragments its own have lately come, or how long
+ *     its puts have waited for its own link, if that is longer
  * @param saved fragments
  * @param refused fragments that an owner has answered otherwise, counting each resend
  * @param owesResend its last event was refused for now, and it has yet to send that again
@@ -30,7 +31,7 @@ public record Readout(
   public enum State {
     /** The run's other readouts have gone on without it. */
     SILENT,
-    /** It lags far behind most of them. */
+    /** It lags far behind most of them, or its own link holds its puts up. */
     LATE,
     /** Some of its fragments were just refused. */
     REFUSED,

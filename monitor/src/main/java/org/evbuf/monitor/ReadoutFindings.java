@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.evbuf.monitor.Readout.State;
 import org.evbuf.monitor.Summary.Gap;
 import org.evbuf.protocol.BusySignal;
+import org.evbuf.protocol.NodeReport;
 
 /** Which readouts are late or stop a full buffer. Each method adds what it finds. */
 final class ReadoutFindings {
@@ -393,12 +394,22 @@ final class ReadoutFindings {
             + silent.get(0).lastEvent();
   }
 
+  /** The readouts to blame for puts that take too long, which are none if a node is slow. */
+  static List<String> lateByThemselves(Summary.Facts facts) {
+    return facts.waits().slowestPutMs() >= NodeReport.Gauges.SLOW_PUT_MS
+        ? List.of()
+        : facts.runs().stream().flatMap(run -> names(lateOf(run)).stream()).distinct().toList();
+  }
+
+  private static List<Readout> lateOf(Summary.Run run) {
+    return run.readouts().stream()
+        .filter(each -> each.state() == State.LATE && each.fragmentsPerSecond() > 0)
+        .sorted(Comparator.comparingInt(Readout::lagMs).reversed())
+        .toList();
+  }
+
   void late(Summary.Run run) {
-    List<Readout> late =
-        run.readouts().stream()
-            .filter(each -> each.state() == State.LATE && each.fragmentsPerSecond() > 0)
-            .sorted(Comparator.comparingInt(Readout::lagMs).reversed())
-            .toList();
+    List<Readout> late = lateOf(run);
     if (!late.isEmpty()) {
       String text =
           String.format(

@@ -51,7 +51,7 @@ final class ReadoutTotals {
         state = replaced.contains(each.name()) ? State.REPLACED : State.SILENT;
       } else if (each.recent().refused() > 0) {
         state = State.REFUSED;
-      } else if (each.lagMs() - usualLagMs >= LATE_AFTER_MS) {
+      } else if (Math.max(each.lagMs() - usualLagMs, each.ownDelayMs()) >= LATE_AFTER_MS) {
         state = State.LATE;
       } else {
         state = overdueMs(each) > RECENT_MS ? State.QUIET : State.OK;
@@ -84,11 +84,7 @@ final class ReadoutTotals {
       recent = recent.plus(each.recent());
     }
     long staleMs = silentMs + RECENT_MS;
-    int lagMs =
-        median(
-            byNode.stream()
-                .filter(each -> each.silentMs() < staleMs)
-                .mapToInt(ReadoutReport::lagMs));
+    List<ReadoutReport> heard = byNode.stream().filter(each -> each.silentMs() < staleMs).toList();
     ReadoutReport any = byNode.get(0);
     return new ReadoutReport(
         any.run(),
@@ -97,9 +93,10 @@ final class ReadoutTotals {
         progress,
         knownMs,
         silentMs,
-        lagMs,
+        median(heard.stream().mapToInt(ReadoutReport::lagMs)),
         total,
-        recent);
+        recent,
+        median(heard.stream().mapToInt(ReadoutReport::ownDelayMs)));
   }
 
   /** By a time of silence, how far those have come that were heard since. */
@@ -158,7 +155,7 @@ final class ReadoutTotals {
         sum.recent().bytes() / seconds,
         Long.toUnsignedString(sum.progress().last()),
         sum.silentMs(),
-        sum.lagMs(),
+        Math.max(sum.lagMs(), sum.ownDelayMs()),
         sum.total().saved(),
         sum.total().refused(),
         sum.recent().refused() / seconds,

@@ -27,7 +27,9 @@ final class StageFindings {
   StageFindings(Summary.Facts facts, Traffic traffic, List<Finding> found) {
     this.facts = facts;
     runs = facts.runs().stream().collect(toMap(Summary.Run::run, run -> run));
-    overloaded = ClusterFindings.causeLately(facts, traffic) == BusySignal.Cause.OVERLOADED;
+    overloaded =
+        ClusterFindings.causeLately(facts, traffic) == BusySignal.Cause.OVERLOADED
+            && ReadoutFindings.lateByThemselves(facts).isEmpty();
     this.found = found;
   }
 

@@ -22,6 +22,7 @@ final class ModelReadouts {
     long silentMs;
     long messages = 60_000;
     int lagMs = USUAL_LAG_MS;
+    int ownDelayMs;
     long refused;
     boolean finished;
     boolean oneEvent;
@@ -45,7 +46,8 @@ final class ModelReadouts {
           silentMs,
           lagMs,
           new Counts(messages, messages, 1000 * messages, refused),
-          silentMs > 5_000 ? Counts.NONE : new Counts(400, 400, 400_000, refused));
+          silentMs > 5_000 ? Counts.NONE : new Counts(400, 400, 400_000, refused),
+          ownDelayMs);
     }
   }
 

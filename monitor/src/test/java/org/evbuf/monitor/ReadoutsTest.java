@@ -71,6 +71,15 @@ class ReadoutsTest {
   }
 
   @Test
+  void aReadoutWhoseOwnLinkRaisesTheSignalIsNamedInPlaceOfTheNodes() {
+    cluster.busy = BusySignal.Cause.OVERLOADED;
+    readouts.all.get(173).ownDelayMs = 3_000;
+    assertThat(status())
+        .contains("puts take too long to come from readout crate173:1", "1 late, 399 ok")
+        .doesNotContain("add nodes");
+  }
+
+  @Test
   void whatAllReadoutsShareBlamesNone() {
     readouts.all.forEach(each -> each.lagMs = 900);
     assertThat(status()).contains("400 ok");

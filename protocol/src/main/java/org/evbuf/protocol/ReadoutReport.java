@@ -3,6 +3,7 @@ package org.evbuf.protocol;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.evbuf.protocol.wire.Since;
 
 /**
  * What one node has seen of a readout in a run, since the node started.
@@ -12,6 +13,8 @@ import java.util.TreeMap;
  * @param silentMs since its last
  * @param lagMs how long after their events' first fragments its own have lately come
  * @param recent the last {@link #RECENT_SECONDS} whole seconds' part of the total
+ * @param ownDelayMs how long its puts have lately waited in it and on its link, while the node had
+ *     time for them
  */
 public record ReadoutReport(
     long run,
@@ -22,7 +25,8 @@ public record ReadoutReport(
     long silentMs,
     int lagMs,
     Counts total,
-    Counts recent) {
+    Counts recent,
+    @Since(value = NodeReport.FLOW_LEVEL, droppable = true) int ownDelayMs) {
   public static final int RECENT_SECONDS = 4;
 
   /** A node keeps no more, over all runs. */

@@ -122,7 +122,7 @@ public final class OwnerRequests {
                 to.session,
                 to.owner,
                 put,
-                readouts.track(put, to.owner.queries()::waitedMs, caller)));
+                readouts.track(put, to.session.ownDelayMs, to.owner.queries()::waitedMs, caller)));
     changes.on(
         Request.Compare.class,
         (to, compare, caller) ->
@@ -161,7 +161,7 @@ public final class OwnerRequests {
         && replica instanceof EventReplica events
         && holdsPuts(events)) {
       admission.hold(
-          session, replica, put, readouts.track(put, ReadoutTable.Events.UNKNOWN, caller));
+          session, replica, put, readouts.track(put, 0, ReadoutTable.Events.UNKNOWN, caller));
       return;
     }
     Reply refusal = refusalOf(request, replica);

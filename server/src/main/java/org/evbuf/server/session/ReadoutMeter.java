@@ -22,6 +22,7 @@ final class ReadoutMeter {
     final long number;
     Counts counts = Counts.NONE;
     long lagSumMs;
+    int longestOwnDelayMs;
     int lagSamples;
 
     Second(long number) {
@@ -54,7 +55,7 @@ final class ReadoutMeter {
     firstMs = nowMs;
   }
 
-  void onArrival(FragmentTable rows, int first, int count, long lagMs, long nowMs) {
+  void onArrival(FragmentTable rows, int first, int count, long lagMs, int ownDelayMs, long nowMs) {
     lastMs = nowMs;
     for (int row = first; row < first + count; row++) {
       if (rows.subdetector(row) < Limits.MAX_SUBDETECTORS) {
@@ -69,6 +70,7 @@ final class ReadoutMeter {
     if (lagMs >= 0) {
       Second second = secondAt(nowMs);
       second.lagSumMs += lagMs;
+      second.longestOwnDelayMs = Math.max(second.longestOwnDelayMs, ownDelayMs);
       second.lagSamples++;
     }
   }
@@ -138,7 +140,20 @@ final class ReadoutMeter {
         nowMs - lastMs,
         lagMs(),
         total,
-        recent);
+        recent,
+        ownDelayMs(now));
+  }
+
+  /** What most of the last seconds reach, so a start or a failover doesn't count. */
+  private int ownDelayMs(long now) {
+    int[] delays =
+        seconds.stream()
+            .filter(second -> second.number >= now - ReadoutReport.RECENT_SECONDS)
+            .mapToInt(second -> second.longestOwnDelayMs)
+            .sorted()
+            .toArray();
+    int most = ReadoutReport.RECENT_SECONDS / 2 + 1;
+    return delays.length < most ? 0 : delays[delays.length - most];
   }
 
   /** The median of the seconds' means, which one stall doesn't move. */

@@ -36,25 +36,37 @@ public final class ReadoutTable {
   }
 
   /** Notes a message's arrival, and returns what answers it and counts that answer. */
-  public Consumer<Reply> track(Request.Put put, Events events, Consumer<Reply> caller) {
-    return track(put.run(), put.fragments().table(), put.senders(), events, caller);
+  public Consumer<Reply> track(
+      Request.Put put, int ownDelayMs, Events events, Consumer<Reply> caller) {
+    return track(put.run(), put.fragments().table(), put.senders(), ownDelayMs, events, caller);
   }
 
   public Consumer<Reply> track(Request.Compare compare, Consumer<Reply> caller) {
-    return track(compare.run(), compare.table(), compare.senders(), Events.UNKNOWN, caller);
+    return track(compare.run(), compare.table(), compare.senders(), 0, Events.UNKNOWN, caller);
   }
 
   public Consumer<Reply> track(Request.HeldBatch batch, Consumer<Reply> caller) {
-    return track(batch.run(), batch.table(), batch.senders(), Events.UNKNOWN, caller);
+    return track(batch.run(), batch.table(), batch.senders(), 0, Events.UNKNOWN, caller);
   }
 
   private Consumer<Reply> track(
-      long run, byte[] table, List<Sender> senders, Events events, Consumer<Reply> caller) {
+      long run,
+      byte[] table,
+      List<Sender> senders,
+      int ownDelayMs,
+      Events events,
+      Consumer<Reply> caller) {
     FragmentTable rows = new FragmentTable(table);
     long nowMs = clockMs.getAsLong();
     for (int i = 0, first = 0; i < senders.size(); first += senders.get(i++).rows()) {
       meterOf(new Key(run, senders.get(i).name()), nowMs)
-          .onArrival(rows, first, senders.get(i).rows(), events.waitedMs(run, rows, first), nowMs);
+          .onArrival(
+              rows,
+              first,
+              senders.get(i).rows(),
+              events.waitedMs(run, rows, first),
+              ownDelayMs,
+              nowMs);
     }
     return reply -> {
       if (reply instanceof Reply.Answers answers) {

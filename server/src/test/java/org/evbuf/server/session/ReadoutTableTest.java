@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 class ReadoutTableTest {
   private static final byte SAVED = Answer.SAVED.code();
   private long nowMs;
+  private int ownDelayMs;
   private final ReadoutTable table = new ReadoutTable(() -> nowMs);
 
   /** A message of ten bytes for each of the events from 0 on, which gets these answers. */
@@ -37,7 +38,7 @@ class ReadoutTableTest {
     Request.Put put = new Request.Put(1, 7, fragments, Request.Age.NEW, senders);
     Reply answers = new Reply.Answers(codes, 0, "");
     List<Reply> passedOn = new ArrayList<>();
-    table.track(put, (run, all, row) -> waitedMs, passedOn::add).accept(answers);
+    table.track(put, ownDelayMs, (run, all, row) -> waitedMs, passedOn::add).accept(answers);
     assertThat(passedOn).containsExactly(answers);
   }
 
@@ -65,6 +66,22 @@ class ReadoutTableTest {
             tuple("a", new Progress(0, 1, 1), new Counts(1, 2, 20, 0)),
             tuple("b", new Progress(2, 2, 4), new Counts(1, 1, 10, 1)));
     assertThat(table.list(List.of(8L))).isEmpty();
+  }
+
+  @Test
+  void aReadoutThatBeginsEveryEventMayStillBeDelayedByItsLink() {
+    ownDelayMs = 3_000;
+    put("a", 0);
+    assertThat(listed().get(0).ownDelayMs()).as("as it starts").isZero();
+    for (int second = 0; second < 2; second++) {
+      nowMs += 1_000;
+      put("a", 0);
+    }
+    assertThat(listed().get(0))
+        .returns(0, ReadoutReport::lagMs)
+        .returns(3_000, ReadoutReport::ownDelayMs);
+    nowMs += 5_000;
+    assertThat(listed().get(0).ownDelayMs()).as("once it has stopped").isZero();
   }
 
   @Test
