@@ -59,6 +59,28 @@ class UnitsIT {
   }
 
   @Test
+  void whatRootRescuesOpensUnderTheUnit() throws Exception {
+    machine.install("evbuf.deb");
+    configure("server", "--nodes 1 --capacity 128M --seeds 127.0.0.1:7400");
+    machine.run("systemctl start evbuf; evbuf cluster init --nodes 1 --replicas 1 --wait 2m");
+    machine.run("evbuf run open 7 --subdetectors 1; echo hits | evbuf put 7 1 0 -");
+
+    // The log has a command for the node's own drive, and then one for another.
+    for (int command : new int[] {2, 4}) {
+      machine.run(": >/test/evbuf.log; rm -r /var/lib/evbuf/node0");
+      machine.awaitThat("grep -q 'To get it back.*start the node again' /test/evbuf.log");
+      machine.run(
+          """
+          umask 077
+          ROOM=/mnt/room sh -c "$(grep -m 1 'To get it back' /test/evbuf.log | cut -d '`' -f %d)"
+          systemctl restart evbuf
+          """
+              .formatted(command));
+      machine.awaitThat("evbuf get 7 1 0 | grep -x hits");
+    }
+  }
+
+  @Test
   void theGatewaysSocketKeepsItsGroup() throws Exception {
     machine.install("evbuf.deb");
     configure("gateway", "--socket " + SOCKET);

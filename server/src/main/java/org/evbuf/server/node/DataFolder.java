@@ -91,6 +91,10 @@ public final class DataFolder {
     Path file = fileIn(folder);
     if (Files.exists(folder) && !Files.isDirectory(folder)) {
       throw new IOException("the data folder " + folder + " is not a folder");
+    } else if (Files.isSymbolicLink(file) && !Files.exists(file)) {
+      throw new IOException(
+          "%s is a link to %s, which is absent or closed to this user. Bring that back, or remove the link to start empty"
+              .formatted(file, Files.readSymbolicLink(file)));
     } else if (!Files.exists(file)) {
       checkRoom(folder, sizeBytes);
       Files.createDirectories(folder);

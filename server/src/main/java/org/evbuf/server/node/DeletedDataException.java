@@ -28,18 +28,21 @@ final class DeletedDataException extends IOException {
     long bytes = descriptor.toFile().length();
     String rescued = "rescued-" + keeper.pid();
     Path aside = file.resolveSibling(rescued);
+    String prepare = ownFolder(file, descriptor);
+    String copy = "install -D -m 600 -o $owner " + descriptor;
     String beside =
-        "run `install -D -m 600 %1$s %2$s && ln -T %2$s %3$s && rm -r %4$s`"
-            .formatted(descriptor, quoted(DataFolder.fileIn(aside)), quoted(file), quoted(aside));
+        "run `%1$s && %2$s %3$s && ln -T %3$s %4$s && rm -r %5$s`"
+            .formatted(
+                prepare, copy, quoted(DataFolder.fileIn(aside)), quoted(file), quoted(aside));
     String elsewhere =
-        ("set ROOM to the full path of a folder on another drive with %1$d MB free, which the node then uses, and"
-                + " run `install -D -m 600 %2$s %3$s && mkdir -p -m 700 %4$s && ln -s -T %3$s %5$s`")
+        ("set ROOM to the full path of a folder on another drive with %1$d MB free, which the node's user can reach"
+                + " and the node then uses, and run `%2$s && %3$s %4$s && ln -s -T %4$s %5$s`")
             .formatted(
                 1 + bytes / 1_000_000,
-                descriptor,
+                prepare,
+                copy,
                 "\"${ROOM:?}\"/"
                     + DataFolder.fileIn(Path.of(rescued + "-" + descriptor.getFileName())),
-                quoted(file.resolveSibling(".")),
                 quoted(file));
     return ("%s was deleted or replaced while the node ran. It may hold the last copy of saved events,"
             + " so process %d stays to keep it open. To get it back, %s."
@@ -50,6 +53,22 @@ final class DeletedDataException extends IOException {
             file,
             keeper.pid(),
             freeBytes < bytes ? elsewhere : beside + ". If its drive lacks the room, " + elsewhere);
+  }
+
+  /**
+   * A command that sets $owner to the node's user, and makes the folders that went with the file.
+   * Root may be the one who runs it, and the node must own them all the same.
+   */
+  private static String ownFolder(Path file, Path descriptor) {
+    Path folder = file.toAbsolutePath().resolveSibling("");
+    String missing = quoted(folder);
+    for (Path above = folder.getParent();
+        above != null && !Files.exists(above);
+        above = above.getParent()) {
+      missing = quoted(above) + " " + missing;
+    }
+    return "owner=$(stat -Lc %%u %s) && { test -d %s || install -d -m 700 -o $owner %s; }"
+        .formatted(descriptor, quoted(folder), missing);
   }
 
   private static String quoted(Path path) {

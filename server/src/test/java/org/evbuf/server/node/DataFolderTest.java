@@ -46,6 +46,16 @@ class DataFolderTest {
   }
 
   @Test
+  void aLinkToAFileOutOfReachIsNotReplacedByANewFile() throws IOException {
+    Path link = Files.createSymbolicLink(DataFolder.fileIn(folder), folder.resolve("absent/data"));
+
+    assertThatIOException()
+        .isThrownBy(() -> DataFolder.open(folder, SIZE_BYTES).close())
+        .withMessageContaining("is a link to " + folder.resolve("absent/data"));
+    assertThat(link).isSymbolicLink();
+  }
+
+  @Test
   void onlyTheOwnerMayOpenTheFilesOfANewOrAnOldFolder() throws IOException {
     for (int start = 0; start < 2; start++) {
       DataFolder.open(folder, SIZE_BYTES).close();
