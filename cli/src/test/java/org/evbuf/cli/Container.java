@@ -53,7 +53,7 @@ final class Container implements AutoCloseable {
 
   /** Runs a script as root, up to the first command that fails. */
   Shell.Result attempt(String script) throws IOException, InterruptedException {
-    return start(script).finish();
+    return shell.client(inside(script), new byte[0]);
   }
 
   /** Returns what a script printed, which must succeed. */
@@ -62,8 +62,11 @@ final class Container implements AutoCloseable {
   }
 
   Shell.Job start(String script) throws IOException {
-    return shell.start(
-        List.of("nsenter", "--all", "--target", init, "sh", "-ec", script), new byte[0]);
+    return shell.start(inside(script), new byte[0]);
+  }
+
+  private List<String> inside(String script) {
+    return List.of("nsenter", "--all", "--target", init, "sh", "-ec", script);
   }
 
   void awaitThat(String script) {

@@ -92,11 +92,15 @@ final class Shell implements AutoCloseable {
     return evbuf(line, new byte[0]);
   }
 
-  /** A command that froze before it had reached any node has tested nothing, and runs once more. */
   Result evbuf(String line, byte[] input) throws IOException, InterruptedException {
-    Result first = start(command(line), input).finish();
+    return client(command(line), input);
+  }
+
+  /** A command that froze before it had reached any node has tested nothing, and runs once more. */
+  Result client(List<String> command, byte[] input) throws IOException, InterruptedException {
+    Result first = start(command, input).finish();
     return first.err.contains("(none answered, but this client was itself held up")
-        ? start(command(line), input).finish()
+        ? start(command, input).finish()
         : first;
   }
 

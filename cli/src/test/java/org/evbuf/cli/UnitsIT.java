@@ -59,6 +59,28 @@ class UnitsIT {
   }
 
   @Test
+  void anArchiverWaitsUntilItsVolumeIsMountedAndMarkedAndItsOwn() throws Exception {
+    machine.install("evbuf.deb");
+    configure("server", "--nodes 1 --capacity 128M --seeds 127.0.0.1:7400");
+    configure("archive", "--out /mnt/data/kept --file-time 1s");
+    machine.run("install -d -o evbuf /mnt/data; systemctl start evbuf evbuf-archive");
+    machine.run("evbuf cluster init --nodes 1 --replicas 1 --wait 2m");
+    keepARun();
+    machine.run("echo hits | evbuf put 7 1 0 -");
+    machine.awaitThat("grep -q mark-volume /test/evbuf-archive.log");
+
+    machine.run("mount -t tmpfs volume /mnt/data");
+    machine.run("umask 077; evbuf mark-volume /mnt/data/kept --on /mnt/data");
+    machine.awaitThat("grep -qE 'AccessDenied|permission denied' /test/evbuf-archive.log");
+    assertThat(archived()).isZero();
+
+    machine.run("chown evbuf: /mnt/data/kept");
+    awaitArchived(1);
+    machine.run("systemctl stop evbuf-archive; umount /mnt/data");
+    assertThat(machine.run("find /mnt/data -mindepth 1")).isEmpty();
+  }
+
+  @Test
   void whatRootRescuesOpensUnderTheUnit() throws Exception {
     machine.install("evbuf.deb");
     configure("server", "--nodes 1 --capacity 128M --seeds 127.0.0.1:7400");
@@ -122,15 +144,16 @@ class UnitsIT {
     configure("gateway", "--port 7480");
     configure("web", "--port 7481");
     configure("archive", "--out /mnt/kept --file-time 1s");
-    machine.run("systemctl start evbuf-gateway evbuf-web evbuf-archive");
     machine.run("evbuf mark-volume /mnt/kept --on /; chown evbuf: /mnt/kept");
+    machine.run("systemctl start evbuf-gateway evbuf-web evbuf-archive");
     keepARun();
     Shell.Job readout =
         machine.start(
             """
             event=0
             until [ -e /run/enough ]; do
-              if redis-cli -p 7480 EV.PUT 7 $event 0 hits | grep -q SAVED; then event=$((event + 1)); fi
+              until redis-cli -p 7480 EV.PUT 7 $event 0 hits | grep -q SAVED; do sleep 0.1; done
+              event=$((event + 1))
               sleep 0.1
             done
             echo $event
