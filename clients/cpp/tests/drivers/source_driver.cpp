@@ -17,8 +17,8 @@ std::vector<evbuf::Claim> taken;
 bool take(evbuf::Source& source, unsigned long wait_ms) {
   const std::optional<evbuf::Claim> claim = source.next(milliseconds(wait_ms));
   if (!claim) return false;
-  say("begin", claim->event);
   const std::lock_guard lock(mutex);
+  say("begin", claim->event);
   taken.push_back(*claim);
   return true;
 }

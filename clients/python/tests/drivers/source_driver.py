@@ -23,8 +23,8 @@ def on_outcome(verdict: Action, outcome: Outcome) -> None:
 
 def take(wait_ms: int) -> bool:
     if (claim := source.next(wait_ms)) is not None:
-        say("begin", claim.event)
         with LOCK:
+            say("begin", claim.event)
             taken.append(claim)
     return claim is not None
 

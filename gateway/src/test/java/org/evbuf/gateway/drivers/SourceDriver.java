@@ -83,8 +83,8 @@ public final class SourceDriver {
   private boolean take(int waitMs) throws InterruptedException {
     Optional<Claim> claim = source.next(Duration.ofMillis(waitMs));
     if (claim.isPresent()) {
-      System.out.println("begin " + claim.get().event());
       synchronized (taken) {
+        System.out.println("begin " + claim.get().event());
         taken.add(claim.get());
       }
     }
