@@ -21,7 +21,7 @@ Until 0.13.0 a full group had one reserve for each stage, less all results in th
 1. A run that has room for new events has room for results.
 2. Otherwise the backlog may take a quarter of the group's part of the room above the last reserve. Each stuck run so leaves most of that to the next.
    At its share a run also gets no more than a sixteenth of its payloads and results, or 34 KiB if that is more.
-3. Failing that, a result borrows from its stage's reserve of 34 KiB, if the backlog is within that, or within half of it beside other runs. Nothing is lent for a held stage.
+3. Failing that, a result borrows from its stage's reserve of 34 KiB, if the backlog is within that. Beside other runs, the backlog must be within half of it, and within what the result leaves of it. A run's first result needs only fit. Nothing is lent for a held stage.
    The entry says which results borrow, and the event owes the reserve until its result is replaced or deleted. Every replica sets aside what is not lent.
 4. A verdict without room waits. But it *gives way*, and gets `FULL` at once, if another run has events for the same workers, has lately had some, or has room for new ones. So it does after a minute in which its stage has had only refusals, since a run that has ended in this group may have events in others.
    While the group's nodes are under 85% and the share is not used up, it first waits out 2 s of refusals, as [a burst](../bugs/burst-of-results-gets-full.md) may only have used up a credit.
@@ -35,6 +35,7 @@ Archivers need no room. A stage whose later stages are empty has no backlog and 
 - In 0.14.0 claims passed by a run whose largest result might not fit. That [broke head starts](../bugs/head-start-yields-without-room-for-results.md) and held up the run's deletes. And whatever the margin, [a loop could fill](../bugs/two-stuck-runs-stop-a-third.md) with verdicts that had fitted when their events were claimed.
 - Setting an event aside at its first refusal would save a try, but `HEAD_START` gives each event two.
 - A reserve of three largest results made `ReturningFullScenarioTest`'s events no longer fit.
+- Until 0.18.0 a run could borrow half of the reserve whatever others owed, so two stuck runs took all of it. Leaving as much as it takes costs two busy runs a third of their results under way, in a buffer that is at its last reserve.
 - Half of the reserve for a lone run was too little beside an overfull replica.
 
 ## Cost

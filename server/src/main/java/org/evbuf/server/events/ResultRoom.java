@@ -149,12 +149,16 @@ public final class ResultRoom {
     return Math.max(reserveBytes, (run.payloadBytes + run.results.bytes()) / HELD_PER_BACKLOG);
   }
 
-  /** Beside other runs, one gets half of it, since its results may stay for good. */
+  /**
+   * A run's results may stay for good. So beside other runs, it leaves as much of the reserve as
+   * its backlog takes, unless that is its first result.
+   */
   private boolean fitsReserve(Run run, int stage, long bytes) {
     long backlogBytes = run.results.backlogBytes(stage);
-    int mostBytes = index.active.inUse().size() == 1 ? reserveBytes : reserveBytes / 2;
-    return (backlogBytes == 0 || backlogBytes + bytes <= mostBytes)
-        && lentBytes(stage) + bookedLoanBytes[stage] + bytes <= reserveBytes;
+    long leftBytes = reserveBytes - lentBytes(stage) - bookedLoanBytes[stage] - bytes;
+    long mostBytes =
+        index.active.inUse().size() == 1 ? reserveBytes : Math.min(reserveBytes / 2, leftBytes);
+    return leftBytes >= 0 && (backlogBytes == 0 || backlogBytes + bytes <= mostBytes);
   }
 
   private long lentBytes(int stage) {

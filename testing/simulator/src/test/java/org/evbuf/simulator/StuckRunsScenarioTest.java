@@ -61,6 +61,17 @@ class StuckRunsScenarioTest {
     drainBeside(seed, Cause.NO_ARCHIVER, 2, false);
   }
 
+  /** The heap fills first, and leaves no room for results but the reserves. */
+  @ParameterizedTest
+  @CsvSource({"STAGE_WITHOUT_WORKERS, 3", "NO_ARCHIVER, 2"})
+  void soItDoesWithSmallResultsInAFullIndex(Cause cause, int runs) {
+    Layout usual = Layout.of(3, 1);
+    Layout layout = new Layout(usual.shape(), 1, usual.segments(), usual.sizes(), 190_000);
+    Simulation simulation = new Simulation(1, layout, null);
+    simulation.form();
+    new DrainBesideStuckRuns(simulation, new Plan(cause, runs, false, 208, 1)).demand();
+  }
+
   private static void drainBeside(long seed, Cause cause, int runs, boolean closed) {
     Simulation simulation = new Simulation(seed, Layout.of(3, 1), null);
     simulation.form();
