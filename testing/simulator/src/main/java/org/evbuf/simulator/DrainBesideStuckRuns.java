@@ -62,19 +62,29 @@ final class DrainBesideStuckRuns {
   }
 
   static DrainBesideStuckRuns draw(Simulation simulation, SeededRandom random) {
+    Cause cause = random.pick(List.of(Cause.values()));
+    int stuckRuns = random.between(1, 3);
+    // A default node's full index has room for a few of the largest results in each group, and a
+    // tiny one for none. There all must borrow, and each run that isn't held halves the reserve.
+    int halvings =
+        simulation.cluster().layout().hasTinyIndex() && cause != Cause.HELD_STAGE ? stuckRuns : 1;
     return new DrainBesideStuckRuns(
         simulation,
         new Plan(
-            random.pick(List.of(Cause.values())),
-            random.between(1, 3),
+            cause,
+            stuckRuns,
             random.chance(0.5),
-            random.between(1, largestResultBytes(simulation)),
+            random.between(1, resultBytes(simulation, halvings)),
             random.between(1, 4)));
   }
 
   /** As on a real node, a stage's reserve holds two such results, with their overhead. */
   static int largestResultBytes(Simulation simulation) {
-    return simulation.cluster().layout().sizes().resultReserveBytes() / 2 - 64;
+    return resultBytes(simulation, 1);
+  }
+
+  private static int resultBytes(Simulation simulation, int halvings) {
+    return (simulation.cluster().layout().sizes().resultReserveBytes() >> halvings) - 64;
   }
 
   void demand() {

@@ -92,6 +92,11 @@ public record Layout(
     return (int) Math.max(1, indexBytes / 4 / ofRunBytes);
   }
 
+  /** Whether the index may fill the heap before it fills the disk. */
+  public boolean hasTinyIndex() {
+    return indexBytes < diskBytes();
+  }
+
   long diskBytes() {
     return 3L * Disk.BLOCK_BYTES + (long) segments * sizes.segmentBytes();
   }
