@@ -12,16 +12,17 @@ The same rule also lost fragments. With under a tenth of the groups stopped the 
 
 **Cause.** The wait stood still while the signal was up, which is neither needed nor enough for a readout to be held up.
 
-**Fix.** Only a client knows that it is held up. So it reports the lowest event of each run whose put has waited a fifth of its deadline, or a second, or got `FULL`, `NO_MAJORITY` or `UNKNOWN`. A wait stands still for 15 s after such a report, if its close would shut that event out. The status names the run. The signal stands in for the reports only where there can be none yet: below level 15, and in a controller's first 15 s.
+**Fix.** Only a client knows that it is held up. So it tells any node, whose reports tell the controller, the lowest event of each run whose put has waited a fifth of its deadline, or a second, or got `FULL`, `NO_MAJORITY` or `UNKNOWN`. A wait stands still for 15 s after such a report, if its close would shut that event out. The status names the run. The signal stands in for the reports only where there can be none yet: below level 15, and in a controller's first 15 s.
 
 | Rejected | Why |
 |---|---|
 | Go by the puts that nodes hear or refuse | No node hears a put for a stopped group |
 | Let an ending run raise no `STOPPED` | A trigger may still be on that run, and its healthy groups' events would wait for the dead nodes |
+| Tell the controller itself | It was built. In an outage every readout then looked for the controller, whose replicas announce nothing, and `OwnerWatchScenarioTest` caught the polling |
 | Go by the refusals in the summary | They lack a writer's resends, and have no event, so one stopped group would keep every block from closing |
 
 **Cost.** A close comes up to 15 s later after a slow or refused put, even if its readout has dropped it. A client with puts under way looks at them once a second. A gateway of 0.17.0 doesn't report its writers' resends to a stopped group, so upgrade gateways before `finalize`.
 
 **A find on the way.** The first scenario failed with the fix in place, because the simulator's links wrote calls and replies at the lowest level, though they named the highest.
 
-**Tests.** `EndingScenarioTest`, `EndingWaitsTest`, and `RankedListTest.aCloseThatWaitsForHeldPutsSaysSoAndHowToEndIt`. In both testers' cases the run now closes after its wait.
+**Tests.** `EndingScenarioTest`, `EndingWaitsTest`, `HeldReadoutsTest`, and `RankedListTest.aCloseThatWaitsForHeldPutsSaysSoAndHowToEndIt`. In both testers' cases the run now closes after its wait.

@@ -469,7 +469,7 @@ final class ModelCluster {
         NodeReport.Kin.NONE,
         dropped.getOrDefault(node, DroppedPuts.NONE),
         NodeRelease.PLAIN,
-        new NodeReport.Flow(heldInReadoutsBytes, 0, heldEndings));
+        new NodeReport.Flow(heldInReadoutsBytes, 0, List.of(), heldEndings));
   }
 
   private long waitingIn(String stage) {

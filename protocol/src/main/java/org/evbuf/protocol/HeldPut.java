@@ -9,7 +9,7 @@ public record HeldPut(long run, long event) {
   /** Below this level no client reports them. */
   public static final int REPORTED_FROM_LEVEL = 15;
 
-  /** A readout should resend within 10 s, and its client reports that within 5 s. */
+  /** A readout should resend within 10 s, and word of that takes a few more. */
   public static final int COUNTS_FOR_MS = 15_000;
 
   public static long lower(long event, long other) {

@@ -83,10 +83,12 @@ public record NodeReport(
    *
    * @param heldBytes the unsaved puts for this node, as their readouts have last said
    * @param shedFragments refused in an overload since the process started
+   * @param heldPuts those of which clients have lately told this node
    * @param heldEndings if it is the controller: the runs in which an ending's wait stands still
    */
-  public record Flow(long heldBytes, long shedFragments, List<Long> heldEndings) {
-    public static final Flow NONE = new Flow(0, 0, List.of());
+  public record Flow(
+      long heldBytes, long shedFragments, List<HeldPut> heldPuts, List<Long> heldEndings) {
+    public static final Flow NONE = new Flow(0, 0, List.of(), List.of());
   }
 
   /**

@@ -141,7 +141,7 @@ public final class ControllerService {
     NodeLiveness current = liveness();
     if (current != null) {
       current.tick();
-      endings.tick(records().map(), clockMs.getAsLong(), recorder::isBusy);
+      endings.tick(records().map(), clockMs.getAsLong(), current::heldPuts, recorder::isBusy);
     }
     editNext();
   }
@@ -353,12 +353,7 @@ public final class ControllerService {
     } else if (request instanceof Request.FetchLatestMap fetch) {
       caller.accept(records().newsSince(fetch.knownVersion()));
     } else if (request instanceof Request.ReportRefusals refusals) {
-      endings.hear(refusals, records().map(), clockMs.getAsLong());
-      if (refusals.addsToSummaries()) {
-        recorder.add(link, refusals, caller);
-      } else {
-        caller.accept(new Reply.Done());
-      }
+      recorder.add(link, refusals, caller);
     } else if (request instanceof Request.Summarise asked) {
       caller.accept(records().summarise(asked.run(), clockMs.getAsLong()));
     } else {

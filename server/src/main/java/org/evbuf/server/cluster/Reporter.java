@@ -24,8 +24,8 @@ import org.evbuf.protocol.Queue;
 import org.evbuf.protocol.RecentCounts.Count;
 import org.evbuf.protocol.RecentCounts.StageId;
 import org.evbuf.protocol.RefusalCounts;
-import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.Reply;
+import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
 import org.evbuf.protocol.SalvageState;
 import org.evbuf.protocol.net.SentMeter;
@@ -34,6 +34,7 @@ import org.evbuf.server.config.NodeSettings;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.events.Payloads;
 import org.evbuf.server.metrics.CountHistory;
+import org.evbuf.server.metrics.HeldReadouts;
 import org.evbuf.server.metrics.RecentRefusals;
 import org.evbuf.server.metrics.Stats;
 import org.evbuf.server.peer.NodeHealth;
@@ -79,6 +80,7 @@ public final class Reporter {
   private final Supplier<List<Long>> heldEndings;
   private final CountHistory history;
   private final RecentRefusals refusals = new RecentRefusals();
+  private final HeldReadouts held = new HeldReadouts();
 
   /** By {@link Count}, of the groups while this node owned them. */
   private final long[] eventTotals = new long[Count.KINDS];
@@ -228,7 +230,11 @@ public final class Reporter {
         new NodeReport.Kin(store.log().erased(), settings.nextOnServer(), settings.boot().get()),
         replicas.dropped.counts(),
         release.get(),
-        new NodeReport.Flow(stats.heldInReadoutsBytes, stats.shedFragments, heldEndings.get()));
+        new NodeReport.Flow(
+            stats.heldInReadoutsBytes,
+            stats.shedFragments,
+            held.lowest(clockMs.getAsLong()),
+            heldEndings.get()));
   }
 
   private List<LoggedRun> forgotten() {
@@ -248,9 +254,10 @@ public final class Reporter {
         : RefusalCounts.NONE;
   }
 
-  /** A client's puts have ended unsaved. */
-  public void note(List<RefusalReport.OfRun> runs) {
-    runs.stream()
+  /** A client's puts have ended unsaved, or are held up. */
+  public void note(Request.NoteRefusals notice) {
+    held.hear(notice, cachedMap.map(), clockMs.getAsLong());
+    notice.runs().stream()
         .filter(each -> cachedMap.map().run(each.run()).isPresent())
         .forEach(refusals::add);
   }

@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.HeldPut;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Times the waits of runs and blocks that are {@link Ending ending}. None of it is replicated: a
@@ -34,9 +36,12 @@ public final class EndingWaits {
       leftMs = ending.waitMs();
       countedMs = nowMs;
     }
+
+    boolean covers(@Nullable Long event) {
+      return event != null && Long.compareUnsigned(event, lastEvent) <= 0;
+    }
   }
 
-  private final HeldReadouts held = new HeldReadouts();
   private final long startMs;
   private Map<Scope, Wait> waits = new HashMap<>();
   private long mapVersion;
@@ -45,16 +50,16 @@ public final class EndingWaits {
     startMs = nowMs;
   }
 
-  public void hear(Request.ReportRefusals report, ClusterMap map, long nowMs) {
-    held.hear(report, map, nowMs);
-  }
-
   /**
    * Time doesn't count while a readout is held up, or this process was paused. Until readouts have
    * had the means and the time to say so, their busy signal speaks for them.
    */
-  public void tick(ClusterMap map, long nowMs, LongPredicate isBusy) {
-    held.forgetOld(nowMs);
+  public void tick(ClusterMap map, long nowMs, Supplier<List<HeldPut>> held, LongPredicate isBusy) {
+    if (waits.isEmpty()) {
+      return;
+    }
+    Map<Long, Long> lowestHeld = new HashMap<>();
+    held.get().forEach(put -> lowestHeld.merge(put.run(), put.event(), HeldPut::lower));
     boolean unheard =
         map.level() < HeldPut.REPORTED_FROM_LEVEL
             || Math.abs(nowMs - startMs) < HeldPut.COUNTS_FOR_MS;
@@ -63,7 +68,7 @@ public final class EndingWaits {
           long stepMs = nowMs - wait.countedMs;
           wait.countedMs = nowMs;
           wait.standsStill =
-              held.anyThrough(scope.run, wait.lastEvent) || (unheard && isBusy.test(scope.run));
+              wait.covers(lowestHeld.get(scope.run)) || (unheard && isBusy.test(scope.run));
           if (stepMs > 0 && stepMs <= NodeLiveness.QUIET_MS && !wait.standsStill) {
             wait.leftMs -= stepMs;
           }

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.ClusterMap;
+import org.evbuf.protocol.HeldPut;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Reply;
 import org.jspecify.annotations.Nullable;
@@ -155,6 +156,11 @@ public final class NodeLiveness {
 
   List<NodeReport> freshReports() {
     return heard.keySet().stream().map(this::fresh).filter(Objects::nonNull).toList();
+  }
+
+  /** Those of which any node that reports has lately been told. */
+  public List<HeldPut> heldPuts() {
+    return freshReports().stream().flatMap(report -> report.flow().heldPuts().stream()).toList();
   }
 
   public List<Reply.Heard> reports() {

@@ -29,7 +29,7 @@ public final class ClusterRequests {
     routes.answer(
         Request.NoteRefusals.class,
         (session, notice) -> {
-          reporter.note(notice.runs());
+          reporter.note(notice);
           return new Reply.Done();
         });
     routes.answer(Request.FindInstalled.class, (session, ask) -> restarts.describe());

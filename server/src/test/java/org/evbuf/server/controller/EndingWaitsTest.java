@@ -6,8 +6,6 @@ import java.time.Duration;
 import java.util.List;
 import org.evbuf.protocol.Ending;
 import org.evbuf.protocol.HeldPut;
-import org.evbuf.protocol.RefusalCounts;
-import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunSettings;
@@ -22,6 +20,7 @@ class EndingWaitsTest {
   private EndingWaits waits = new EndingWaits(0);
   private long nowMs;
   private boolean busy;
+  private List<HeldPut> held = List.of();
 
   @BeforeEach
   void open() {
@@ -40,7 +39,7 @@ class EndingWaitsTest {
   private List<Request.ToController> closesAfter(int ms) {
     waits.follow(cluster.map, nowMs);
     nowMs += ms;
-    waits.tick(cluster.map, nowMs, run -> busy);
+    waits.tick(cluster.map, nowMs, () -> held, run -> busy);
     return waits.dueCloses(cluster.map);
   }
 
@@ -74,11 +73,7 @@ class EndingWaitsTest {
   }
 
   private void hearOfHeld(long event) {
-    RefusalReport none = new RefusalReport(1, 1, List.of());
-    waits.hear(
-        new Request.ReportRefusals(none, List.of(), List.of(new HeldPut(1, event))),
-        cluster.map,
-        nowMs);
+    held = List.of(new HeldPut(1, event));
   }
 
   /** In whole seconds, and at most a minute. */
@@ -91,7 +86,7 @@ class EndingWaitsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"150, 18", "151, 3"})
+  @CsvSource({"150, 60", "151, 3"})
   void onlyAPutThatTheCloseWouldShutOutHoldsItUp(long event, int seconds) {
     hearOfHeld(event);
     order(ofRun(3_000));
@@ -103,17 +98,6 @@ class EndingWaitsTest {
     hearOfHeld(100);
     order(Ending.ofBlock(0, Ending.ANY_EVENT, Duration.ofSeconds(3)));
     assertThat(secondsUntilAClose()).isEqualTo(3);
-  }
-
-  @Test
-  void aRefusalWithoutItsEventHoldsItUp() {
-    RefusalReport.OfRun full = new RefusalReport.OfRun(1, new RefusalCounts(1, 0, 0, 0, 0));
-    waits.hear(
-        new Request.ReportRefusals(new RefusalReport(1, 1, List.of(full)), List.of()),
-        cluster.map,
-        nowMs);
-    order(ofRun(3_000));
-    assertThat(secondsUntilAClose()).isEqualTo(18);
   }
 
   @ParameterizedTest

@@ -192,8 +192,6 @@ class RescueScenarioTest {
   /** Only its entry's head and the index have it. */
   private static byte[] hashOf(long event) {
     byte[] value = valueOf(event);
-    return ByteBuffer.allocate(Long.BYTES)
-        .putLong(FragmentHasher.hash(value, 0, value.length))
-        .array();
+    return ByteBuffer.allocate(Long.BYTES).putLong(FragmentHasher.checksum(value).bits()).array();
   }
 }

@@ -6,14 +6,19 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.evbuf.client.core.routing.Router;
 import org.evbuf.client.core.rpc.ClientContext;
 import org.evbuf.client.core.rpc.NodeConnection;
+import org.evbuf.protocol.HeldPut;
 import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.Request;
 
-/** Tells any node of the puts that have ended unsaved, so that the status needs no controller. */
+/**
+ * Tells any node of the puts that have ended unsaved or are held up. So the status needs no
+ * controller, and readouts in trouble don't all look for one.
+ */
 final class RefusalNotices {
   private final ClientContext context;
   private final Router router;
@@ -21,6 +26,7 @@ final class RefusalNotices {
 
   // Guarded by this.
   private final NavigableMap<Long, RefusalCounts> untold = new TreeMap<>();
+  private final NavigableMap<Long, Long> lowestHeld = new TreeMap<>();
 
   /** {@code onUntold} runs on the loop when a notice has found no node. */
   RefusalNotices(ClientContext context, Router router, Runnable onUntold) {
@@ -29,18 +35,29 @@ final class RefusalNotices {
     this.onUntold = onUntold;
   }
 
-  /** Any thread may call it. Returns whether nothing was waiting. A notice has the highest runs. */
+  /** Any thread may call it. Returns whether nothing was waiting. */
   synchronized boolean add(long run, RefusalCounts counts) {
-    boolean first = untold.isEmpty();
-    untold.merge(run, counts, RefusalCounts::plus);
-    if (untold.size() > RefusalReport.MAX_RUNS) {
-      untold.pollFirstEntry();
+    return merge(untold, run, counts, RefusalCounts::plus);
+  }
+
+  /** Likewise. */
+  synchronized boolean hold(long run, long event) {
+    return merge(lowestHeld, run, event, HeldPut::lower);
+  }
+
+  /** A notice has the highest runs. */
+  private static <T> boolean merge(
+      NavigableMap<Long, T> byRun, long run, T more, BinaryOperator<T> sum) {
+    boolean first = byRun.isEmpty();
+    byRun.merge(run, more, sum);
+    if (byRun.size() > RefusalReport.MAX_RUNS) {
+      byRun.pollFirstEntry();
     }
     return first;
   }
 
   synchronized void send() {
-    if (untold.isEmpty() || context.disconnected) {
+    if ((untold.isEmpty() && lowestHeld.isEmpty()) || context.disconnected) {
       return;
     }
     Optional<NodeConnection> node = router.linkedNode();
@@ -52,8 +69,13 @@ final class RefusalNotices {
     for (Map.Entry<Long, RefusalCounts> run : untold.entrySet()) {
       runs.add(new RefusalReport.OfRun(run.getKey(), run.getValue()));
     }
+    List<HeldPut> held =
+        lowestHeld.entrySet().stream()
+            .map(run -> new HeldPut(run.getKey(), run.getValue()))
+            .toList();
     untold.clear();
+    lowestHeld.clear();
     // Never again to another node: one that was only paused would count it too.
-    node.get().tell(new Request.NoteRefusals(runs));
+    node.get().tell(new Request.NoteRefusals(runs, held));
   }
 }

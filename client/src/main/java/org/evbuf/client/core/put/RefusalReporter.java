@@ -4,11 +4,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import org.evbuf.client.PutResult;
@@ -20,7 +18,6 @@ import org.evbuf.client.core.rpc.RetryingCall;
 import org.evbuf.client.core.rpc.SingleCall;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
-import org.evbuf.protocol.HeldPut;
 import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.RefusalReport;
 import org.evbuf.protocol.Reply;
@@ -30,7 +27,7 @@ import org.evbuf.protocol.WriterNews;
 /**
  * Counts the puts that end unsaved, and reports them to the controller. Only a client knows how a
  * put ended: a node may refuse what another then saves, and without a majority none is asked. A
- * gateway's news of writers goes along, and word of the puts that are held up.
+ * gateway's news of writers goes along.
  */
 public final class RefusalReporter {
   private static final int GATHER_MS = 1000;
@@ -58,7 +55,6 @@ public final class RefusalReporter {
 
   // Guarded by this.
   private final NavigableMap<Long, RefusalCounts> unsent = new TreeMap<>();
-  private final NavigableMap<Long, Long> unsentHeld = new TreeMap<>();
   private final NavigableMap<Long, WriterNews> unsentWriters = new TreeMap<>();
   private CompletableFuture<Void> allReported = CompletableFuture.completedFuture(null);
 
@@ -81,7 +77,7 @@ public final class RefusalReporter {
     timer = new CoalescingTimer(context.loop, this::sendIfDue);
     notices = new RefusalNotices(context, router, this::noticeSoon);
     noticeTimer = new CoalescingTimer(context.loop, notices::send);
-    slowTimer = new CoalescingTimer(context.loop, this::holdSlowPuts);
+    slowTimer = new CoalescingTimer(context.loop, this::noticeSlowPuts);
   }
 
   /** Call it whenever a batch begins. */
@@ -90,7 +86,7 @@ public final class RefusalReporter {
   }
 
   /** A put is slow by the measure that raises the busy signal, or after a second. */
-  private void holdSlowPuts() {
+  private void noticeSlowPuts() {
     long slowMs = Math.min(GATHER_MS, context.timeoutMs() / 5);
     for (RetryingCall call : context.unsettledPuts.keySet()) {
       if (call instanceof PutBatch batch && batch.ageMs() >= slowMs) {
@@ -102,10 +98,10 @@ public final class RefusalReporter {
     }
   }
 
-  private synchronized void hold(long run, long event) {
-    countedMs = context.nowMs();
-    sendSoonIf(unsentHeld.isEmpty());
-    merge(unsentHeld, run, event, HeldPut::lower);
+  private void hold(long run, long event) {
+    if (notices.hold(run, event)) {
+      context.post(this::noticeSoon, () -> {});
+    }
   }
 
   /** Any thread may call it. An offer that is turned away is not counted, as it will come again. */
@@ -181,18 +177,13 @@ public final class RefusalReporter {
     return allReported;
   }
 
-  private static <T> void merge(
+  /** Returns whether nothing was waiting to be reported. */
+  private synchronized <T> boolean add(
       NavigableMap<Long, T> waiting, long key, T more, BinaryOperator<T> merge) {
     waiting.merge(key, more, merge);
     if (waiting.size() > MAX_UNSENT) {
       waiting.pollFirstEntry();
     }
-  }
-
-  /** Returns whether nothing was waiting to be reported. */
-  private synchronized <T> boolean add(
-      NavigableMap<Long, T> waiting, long key, T more, BinaryOperator<T> merge) {
-    merge(waiting, key, more, merge);
     boolean first = allReported.isDone();
     allReported = first ? new CompletableFuture<>() : allReported;
     return first;
@@ -200,36 +191,27 @@ public final class RefusalReporter {
 
   private synchronized void gather() {
     urgent = false;
-    NavigableSet<Long> numbers = new TreeSet<>(unsent.keySet());
-    numbers.addAll(unsentHeld.keySet());
-    gatheredMs = numbers.isEmpty() ? gatheredMs : context.nowMs();
-    while (!numbers.isEmpty() || !unsentWriters.isEmpty()) {
+    gatheredMs = unsent.isEmpty() ? gatheredMs : context.nowMs();
+    while (!unsent.isEmpty() || !unsentWriters.isEmpty()) {
       List<RefusalReport.OfRun> runs = new ArrayList<>();
-      List<HeldPut> held = new ArrayList<>();
-      for (int taken = 0; taken < RefusalReport.MAX_RUNS && !numbers.isEmpty(); taken++) {
-        long run = numbers.pollFirst();
-        Optional.ofNullable(unsent.remove(run))
-            .ifPresent(counts -> runs.add(new RefusalReport.OfRun(run, counts)));
-        Optional.ofNullable(unsentHeld.remove(run))
-            .ifPresent(event -> held.add(new HeldPut(run, event)));
+      while (!unsent.isEmpty() && runs.size() < RefusalReport.MAX_RUNS) {
+        Map.Entry<Long, RefusalCounts> first = unsent.pollFirstEntry();
+        runs.add(new RefusalReport.OfRun(first.getKey(), first.getValue()));
       }
       List<WriterNews> writers = new ArrayList<>();
       while (!unsentWriters.isEmpty() && writers.size() < WriterNews.MAX_PER_REPORT) {
         writers.add(unsentWriters.pollFirstEntry().getValue());
       }
       unanswered.add(
-          new Request.ReportRefusals(new RefusalReport(client, ++sequence, runs), writers, held));
+          new Request.ReportRefusals(new RefusalReport(client, ++sequence, runs), writers));
     }
   }
 
-  /** Returns whether nothing is left to send. Nobody waits for word of held puts alone. */
   private synchronized boolean finishIfAllReported() {
-    if (unsent.isEmpty()
-        && unsentWriters.isEmpty()
-        && unanswered.stream().noneMatch(Request.ReportRefusals::addsToSummaries)) {
+    if (unsent.isEmpty() && unsentWriters.isEmpty() && unanswered.isEmpty()) {
       allReported.complete(null);
     }
-    return allReported.isDone() && unsentHeld.isEmpty() && unanswered.isEmpty();
+    return allReported.isDone();
   }
 
   private synchronized boolean hasOnlyNewRefusals() {

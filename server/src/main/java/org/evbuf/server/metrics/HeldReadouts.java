@@ -1,6 +1,7 @@
-package org.evbuf.server.controller;
+package org.evbuf.server.metrics;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,18 +11,19 @@ import org.evbuf.protocol.RefusalCounts;
 import org.evbuf.protocol.Request;
 import org.evbuf.protocol.RunRecord;
 
-/** The events of each open run for which readouts have lately been held up. */
-final class HeldReadouts {
+/** The events of each open run for which readouts have lately told this node of held puts. */
+public final class HeldReadouts {
   private static final int SECOND_MS = 1000;
 
   /** By the second in which it was heard, and then by run. */
   private final NavigableMap<Long, Map<Long, Long>> lowestEvents = new TreeMap<>();
 
-  void hear(Request.ReportRefusals report, ClusterMap map, long nowMs) {
+  public void hear(Request.NoteRefusals notice, ClusterMap map, long nowMs) {
+    forgetOld(nowMs);
     Map<Long, Long> heard = new HashMap<>();
-    report.held().forEach(put -> heard.merge(put.run(), put.event(), HeldPut::lower));
+    notice.held().forEach(put -> heard.merge(put.run(), put.event(), HeldPut::lower));
     // A refusal that comes without its event may be of any.
-    report.report().runs().stream()
+    notice.runs().stream()
         .filter(refused -> mayBeResent(refused.counts()))
         .forEach(refused -> heard.putIfAbsent(refused.run(), 0L));
     Map<Long, Long> lowest =
@@ -38,15 +40,21 @@ final class HeldReadouts {
     return (counts.full() | counts.overloaded() | counts.noMajority() | counts.inDoubt()) != 0;
   }
 
-  void forgetOld(long nowMs) {
+  private void forgetOld(long nowMs) {
     lowestEvents.headMap(Math.floorDiv(nowMs - HeldPut.COUNTS_FOR_MS, SECOND_MS)).clear();
     // After the clock was set back.
     lowestEvents.tailMap(Math.floorDiv(nowMs, SECOND_MS), false).clear();
   }
 
-  boolean anyThrough(long run, long lastEvent) {
-    return lowestEvents.values().stream()
-        .map(lowest -> lowest.get(run))
-        .anyMatch(event -> event != null && Long.compareUnsigned(event, lastEvent) <= 0);
+  /** One for each run. */
+  public List<HeldPut> lowest(long nowMs) {
+    forgetOld(nowMs);
+    Map<Long, Long> byRun = new TreeMap<>();
+    lowestEvents
+        .values()
+        .forEach(second -> second.forEach((run, event) -> byRun.merge(run, event, HeldPut::lower)));
+    return byRun.entrySet().stream()
+        .map(each -> new HeldPut(each.getKey(), each.getValue()))
+        .toList();
   }
 }
