@@ -164,7 +164,7 @@ final class MessageDispatcher {
     } else if (message instanceof PeerMessage.StateOffer offer) {
       transfers.onOffer(from, replica, offer);
     } else if (message instanceof PeerMessage.State piece) {
-      transfers.onPiece(piece);
+      transfers.onPiece(from, piece);
     } else if (message instanceof PeerMessage.AskIfHeld ask) {
       salvages.onAsk(from, replica, ask);
     }

@@ -11,6 +11,7 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.evbuf.server.peer.PeerMessage;
 import org.evbuf.server.peer.PeerTable;
+import org.evbuf.server.raft.Leadership;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.replica.Replicas;
@@ -21,6 +22,8 @@ import org.evbuf.server.store.Space;
 import org.evbuf.server.store.StateMachine;
 import org.evbuf.server.store.Store;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gives a new or far-behind replica its group's state. That is the index alone: the replica then
@@ -30,10 +33,18 @@ import org.jspecify.annotations.Nullable;
  * offer that doesn't fit is repeated. Meanwhile it counts as used, and so gets freed room before
  * new events do.
  *
+ * <p>A transfer goes on for as long as its link delivers, however slowly. The end that gives one up
+ * says so, with the answer that declines an offer.
+ *
  * <p>A turn sends, installs and releases at most a slice each, whatever the size of the states.
  */
 public final class SnapshotTransfers {
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotTransfers.class);
+
   private static final int MAX_SENDING = 4;
+
+  /** So that a node behind a slow link leaves places for the others. */
+  private static final int MAX_SENDING_TO_NODE = MAX_SENDING / 2;
 
   /**
    * The pace of states for learners. A repair would otherwise move all of a dead node's at once,
@@ -42,7 +53,7 @@ public final class SnapshotTransfers {
    */
   private static final long LEARNER_BYTES_PER_MS = 16 << 10;
 
-  /** How long the receiver gets to checkpoint a state and say so, before it is offered again. */
+  /** After its last piece is queued, a state is offered again so soon, unless it has arrived. */
   private static final long RESEND_MS = 2000;
 
   /** The mean wait after an offer has been declined. */
@@ -51,13 +62,12 @@ public final class SnapshotTransfers {
   /** A state that hasn't been offered for this long is no longer awaited. */
   private static final long AWAITED_MS = 2 * RESEND_MS;
 
-  /** A transfer ends if its link has taken no piece for this long. */
-  private static final long ABANDON_MS = 30_000;
-
   /**
    * A replica that is set aside looks at a state this often, as readouts may resend what it has.
    */
   private static final long SET_ASIDE_MS = 30_000;
+
+  private static final int ENTRY_HEAP_BYTES = 84;
 
   private record Route(int group, long node) {}
 
@@ -67,18 +77,18 @@ public final class SnapshotTransfers {
     final Route route;
     final PeerMessage.StateOffer offer;
 
-    /** When it was offered, or its last piece sent. */
-    long sentMs;
+    /** By the time that this node has run. */
+    final long offeredMs;
 
     /** Null until the offer is accepted. */
     IncrementalSnapshot.@Nullable Copy copy;
 
     int pieces;
 
-    Sending(Route route, PeerMessage.StateOffer offer, long sentMs) {
+    Sending(Route route, PeerMessage.StateOffer offer, long offeredMs) {
       this.route = route;
       this.offer = offer;
-      this.sentMs = sentMs;
+      this.offeredMs = offeredMs;
     }
   }
 
@@ -125,7 +135,13 @@ public final class SnapshotTransfers {
         .removeIf(
             until -> until.getValue() < nowMs || !replicas.getOrBlank(until.getKey()).outdated());
     offered.values().removeIf(offer -> nowMs - offer.atMs > AWAITED_MS);
-    receiving.values().removeIf(each -> each.reading() && nowMs - each.heardMs > RESEND_MS);
+    for (StateReceipt receipt : List.copyOf(receiving.values())) {
+      if (receipt.reading()
+          && peers.links.ranMs() - receipt.heardMs
+              > peers.links.resetMs(receipt.from) + peers.links.queuedMs(receipt.from)) {
+        drop(receipt, "its next piece has not come");
+      }
+    }
     replacedBytes
         .keySet()
         .removeIf(
@@ -133,10 +149,7 @@ public final class SnapshotTransfers {
                 !replicas.getOrBlank(group).installing()
                     && !replicas.getOrBlank(group).releasing());
     for (Sending transfer : List.copyOf(sending)) {
-      if (nowMs - transfer.sentMs > (transfer.copy == null ? RESEND_MS : ABANDON_MS)
-          || !peers.live(transfer.route.node)) {
-        end(transfer, transfer.copy == null ? 0 : RESEND_MS);
-      }
+      endIfStopped(transfer);
     }
     countHeap();
     boolean started = sending.size() >= MAX_SENDING;
@@ -145,6 +158,7 @@ public final class SnapshotTransfers {
         Route route = new Route(replica.group, to);
         if (!started
             && replica.leads()
+            && hasPlaceFor(to)
             && (nowMs >= nextLearnerMs || replica.members().voters().contains(to))
             && space.index.fitsCopy(replica.snapshotBytes())
             && notBeforeMs.putIfAbsent(route, Long.MAX_VALUE) == null) {
@@ -188,7 +202,16 @@ public final class SnapshotTransfers {
     space.index.setTransfers(bytes, awaited);
   }
 
+  private void tellGivenUp(long node, long transfer) {
+    peers.send(node, new PeerMessage.StateAnswer(transfer, false));
+  }
+
   // The owner's side.
+
+  private boolean hasPlaceFor(long node) {
+    return !peers.links.dataLinkStalled(node)
+        && sending.stream().filter(each -> each.route.node == node).count() < MAX_SENDING_TO_NODE;
+  }
 
   private void offer(Replica replica, Route route) {
     PeerMessage.StateOffer offer =
@@ -199,33 +222,79 @@ public final class SnapshotTransfers {
             random.nextLong(),
             replica.indexBytes(),
             replica.snapshotBytes());
-    sending.add(new Sending(route, offer, clockMs.getAsLong()));
+    sending.add(new Sending(route, offer, peers.links.ranMs()));
     countHeap();
     peers.send(route.node, offer);
   }
 
   public void onAnswer(PeerMessage.StateAnswer answer) {
     for (Sending transfer : List.copyOf(sending)) {
-      if (transfer.offer.transfer() == answer.transfer() && transfer.copy == null) {
+      if (transfer.offer.transfer() != answer.transfer()) {
+        continue;
+      } else if (transfer.copy == null) {
         begin(transfer, answer.accepted());
+      } else if (!answer.accepted()) {
+        abandon(transfer, "the receiver has given it up");
+      }
+    }
+    for (StateReceipt receipt : List.copyOf(receiving.values())) {
+      if (receipt.offer.transfer() == answer.transfer() && receipt.reading()) {
+        // The owner has logged why.
+        forget(receipt);
       }
     }
   }
 
+  private void endIfStopped(Sending transfer) {
+    long node = transfer.route.node;
+    if (transfer.copy == null) {
+      if (peers.links.ranMs() - transfer.offeredMs > peers.links.resetMs(node)) {
+        end(transfer, 0);
+      }
+    } else if (!stillLeads(transfer)) {
+      abandon(transfer, "this node no longer owns the group");
+    } else if (peers.links.givenUp(node)) {
+      abandon(transfer, "the receiver is silent");
+    } else if (peers.links.dataLinkStalled(node)) {
+      abandon(transfer, "its link has stalled");
+    }
+  }
+
+  private void abandon(Sending transfer, String reason) {
+    LOG.warn(
+        "Stopped sending the state of group {} to {} after {} pieces: {}",
+        transfer.route.group,
+        peers.addressOf(transfer.route.node),
+        transfer.pieces,
+        reason);
+    tellGivenUp(transfer.route.node, transfer.offer.transfer());
+    end(transfer, RESEND_MS);
+  }
+
   private void begin(Sending transfer, boolean accepted) {
-    if (!accepted || !stillLeads(transfer)) {
+    Replica replica = replicas.getOrBlank(transfer.route.group);
+    Leadership<?> leadership = replica.leadership();
+    if (!accepted) {
       // At random, or two full nodes might always be offering each other a state at the same time.
       end(transfer, random.nextLong(2 * DECLINED_MS));
       return;
+    } else if (leadership == null
+        || !stillLeads(transfer)
+        || !leadership.needsState(transfer.route.node)) {
+      // The offer may have crossed the word that the last state has arrived.
+      tellGivenUp(transfer.route.node, transfer.offer.transfer());
+      end(transfer, 0);
+      return;
     }
-    Replica replica = replicas.getOrBlank(transfer.route.group);
     ByteBuf head = Unpooled.buffer();
     StateReceipt.RAFT_STATE.write(head, replica.raftState());
     StateMachine machine = replica.machine();
     transfer.copy = machine.snapshot().copy(head, machine.eagerItems(), sliceBytes());
-    transfer.sentMs = clockMs.getAsLong();
+    // More entries would take more heap than the state, and longer to send than another.
+    leadership.keepLogFor(transfer.route.node, replica.snapshotBytes() / ENTRY_HEAP_BYTES);
     nextLearnerMs =
-        Math.max(nextLearnerMs, transfer.sentMs) + replica.snapshotBytes() / LEARNER_BYTES_PER_MS;
+        Math.max(nextLearnerMs, clockMs.getAsLong())
+            + replica.snapshotBytes() / LEARNER_BYTES_PER_MS;
   }
 
   private boolean stillLeads(Sending transfer) {
@@ -237,7 +306,7 @@ public final class SnapshotTransfers {
   private boolean sendPiece() {
     for (Sending transfer : sending) {
       IncrementalSnapshot.Copy copy = transfer.copy;
-      if (copy != null && peers.canSendBulk(transfer.route.node)) {
+      if (copy != null && stillLeads(transfer) && peers.canSendBulk(transfer.route.node)) {
         byte[] items = copy.next();
         PeerMessage.StateOffer offer = transfer.offer;
         peers.sendBulk(
@@ -250,10 +319,9 @@ public final class SnapshotTransfers {
                 !copy.hasNext(),
                 items,
                 Checksums.of(items)));
-        transfer.sentMs = clockMs.getAsLong();
         sending.remove(transfer);
         sending.add(transfer);
-        if (!copy.hasNext() || !stillLeads(transfer)) {
+        if (!copy.hasNext()) {
           end(transfer, RESEND_MS);
         }
         return true;
@@ -278,11 +346,20 @@ public final class SnapshotTransfers {
   // The receiver's side.
 
   public void onOffer(long from, Replica replica, PeerMessage.StateOffer offer) {
-    boolean accepted = false;
     StateReceipt earlier = receiving.get(replica.group);
-    if (replica.wantsState(from, offer.state())
+    if (earlier != null && earlier.offer.transfer() == offer.transfer()) {
+      return;
+    }
+    boolean wanted = replica.wantsState(from, offer.state());
+    // An offer overtakes the pieces that are queued, so one of the same term says nothing of them.
+    if (earlier != null && earlier.reading() && earlier.offer.term() < replica.term()) {
+      drop(earlier, "the group has another owner");
+    }
+    boolean accepted = false;
+    if (wanted
         && !unwantedUntilMs.containsKey(replica.group)
-        && (earlier == null || earlier.reading())
+        && !receiving.containsKey(replica.group)
+        && !replica.holdsMessagesBack()
         && !replica.releasing()) {
       long nowMs = clockMs.getAsLong();
       long oldHeapBytes = replica.indexBytes();
@@ -293,7 +370,6 @@ public final class SnapshotTransfers {
               offer.heapBytes(),
               Math.max(0, offer.snapshotBytes() - oldSnapshotBytes));
       offered.put(replica.group, new Offered(needs, nowMs));
-      receiving.remove(replica.group);
       countHeap();
       // The state may show that stored payloads have been deleted, and so make its own room.
       boolean storesPayloads =
@@ -302,18 +378,37 @@ public final class SnapshotTransfers {
           space.index.fitsState(offer.heapBytes(), oldHeapBytes, offer.voter())
               && (storesPayloads || space.fitsState(offer.snapshotBytes(), oldSnapshotBytes));
       if (accepted) {
-        receiving.put(replica.group, new StateReceipt(from, replica, offer, space, nowMs));
+        receiving.put(
+            replica.group, new StateReceipt(from, replica, offer, space, peers.links.ranMs()));
         countHeap();
       }
     }
     peers.send(from, new PeerMessage.StateAnswer(offer.transfer(), accepted));
   }
 
-  public void onPiece(PeerMessage.State piece) {
+  public void onPiece(long from, PeerMessage.State piece) {
     StateReceipt receipt = receiving.get(piece.group());
-    if (receipt != null) {
-      receipt.onPiece(piece, clockMs.getAsLong());
+    if (receipt == null || receipt.offer.transfer() != piece.transfer()) {
+      tellGivenUp(from, piece.transfer());
+    } else if (!receipt.onPiece(piece, peers.links.ranMs())) {
+      drop(receipt, "a piece was lost");
     }
+  }
+
+  private void drop(StateReceipt receipt, String reason) {
+    LOG.warn(
+        "Dropped the state of group {} from {} after {} pieces: {}",
+        receipt.replica.group,
+        peers.addressOf(receipt.from),
+        receipt.pieces(),
+        reason);
+    tellGivenUp(receipt.from, receipt.offer.transfer());
+    forget(receipt);
+  }
+
+  private void forget(StateReceipt receipt) {
+    receiving.remove(receipt.replica.group);
+    countHeap();
   }
 
   private boolean installSlice() {

@@ -35,7 +35,7 @@ final class StateReceipt {
 
   final Replica replica;
   final PeerMessage.StateOffer offer;
-  private final long from;
+  final long from;
   private final Space space;
   private final IncomingState incoming;
   private Stage stage = Stage.READING;
@@ -43,6 +43,8 @@ final class StateReceipt {
   private BooleanSupplier replicaUnchanged = () -> true;
   private int pieces;
   private long bytes;
+
+  /** When the offer or the last piece came. */
   long heardMs;
 
   StateReceipt(long from, Replica replica, PeerMessage.StateOffer offer, Space space, long nowMs) {
@@ -58,12 +60,16 @@ final class StateReceipt {
     return stage == Stage.READING;
   }
 
-  void onPiece(PeerMessage.State piece, long nowMs) {
-    if (!reading()
-        || offer.transfer() != piece.transfer()
-        || pieces != piece.piece()
-        || !piece.intact()) {
-      return;
+  int pieces() {
+    return pieces;
+  }
+
+  /** Returns false if a piece is lost or damaged, so that the state can't be finished. */
+  boolean onPiece(PeerMessage.State piece, long nowMs) {
+    if (!reading() || piece.piece() < pieces) {
+      return true;
+    } else if (piece.piece() > pieces || !piece.intact()) {
+      return false;
     }
     ByteBuf in = Unpooled.wrappedBuffer(piece.items());
     if (pieces++ == 0) {
@@ -79,6 +85,7 @@ final class StateReceipt {
       replicaUnchanged = replica.unchangedFromNow();
       stage = Stage.COMPARING;
     }
+    return true;
   }
 
   /** Once it has been read: works through about so many bytes of the index. */

@@ -3,6 +3,7 @@ package org.evbuf.server.peer;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
 import java.util.function.Predicate;
@@ -93,8 +94,48 @@ public final class LinkMonitor {
     }
   }
 
-  void onHeard(Peer peer) {
-    peer.resetAtMs = Math.max(peer.resetAtMs, ranMs() + RESET_MS * Pace.of(peer.health));
+  void onHeard(Peer peer, boolean onDataLink) {
+    peer.heardRanMs = ranMs();
+    peer.resetAtMs = Math.max(peer.resetAtMs, ranMs() + resetMs(peer.id));
+    if (onDataLink) {
+      peer.onDataMoved(clockMs.getAsLong(), ranMs());
+    }
+  }
+
+  /** See {@link PeerLinks#onDataArriving}. */
+  void onDataArriving(long node) {
+    Peer peer = peers.peerOf(node);
+    peer.onDataArriving(clockMs.getAsLong(), unreadMs(peer));
+    keepDataLinkOf(peer);
+  }
+
+  /** Its data does arrive, and must not be given up for want of a whole packet. */
+  private void keepDataLinkOf(Peer peer) {
+    peer.data.received++;
+    peer.onDataMoved(clockMs.getAsLong(), ranMs());
+    peers.detours.onDirect(peer.id, true);
+  }
+
+  /** After so much silence the links to the node are dialled afresh, and lose what they hold. */
+  public long resetMs(long node) {
+    return RESET_MS * Pace.of(peers.peerOf(node).health);
+  }
+
+  /** Whether the node has been silent for that long, while this one ran. */
+  public boolean givenUp(long node) {
+    return ranMs() - peers.peerOf(node).heardRanMs > resetMs(node);
+  }
+
+  /**
+   * How long data now takes to reach the node and to come back, for the queues of the two data
+   * links. Any wait for what crosses them must allow for it. A link that has stopped counts for
+   * nothing, and one that delivers passes each packet in the end, so such a wait does end.
+   */
+  public long queuedMs(long node) {
+    Peer peer = peers.peerOf(node);
+    boolean brings = ranMs() - peer.dataMovedMs < resetMs(node);
+    boolean takes = peers.live(node) && !peer.data.stalled();
+    return (brings ? peer.dataQueuedMs : 0) + (takes ? peer.work.timing().dataTransitMs() : 0);
   }
 
   /** For how long this node has been behind with reading that one's data. */
@@ -126,10 +167,10 @@ public final class LinkMonitor {
     return node != peers.selfId() && clockMs.getAsLong() < peers.peerOf(node).congestedUntilMs;
   }
 
-  /** Drops what is queued on congested links. */
-  public void dropCongestedData() {
+  /** Drops what is queued on congested links, but for those to the nodes that are spared. */
+  public void dropCongestedData(LongPredicate spared) {
     for (Peer peer : peers.all()) {
-      if (dataLinkCongested(peer.id)) {
+      if (dataLinkCongested(peer.id) && !spared.test(peer.id)) {
         routes.reset(peer.address, true);
       }
     }
@@ -204,9 +245,7 @@ public final class LinkMonitor {
     secondMs += stepMs;
     for (Peer peer : peers.all()) {
       if (unreadMs(peer) > 0) {
-        // Its data does arrive, and must not be given up for waiting here.
-        peer.data.received++;
-        peers.detours.onDirect(peer.id, true);
+        keepDataLinkOf(peer);
       }
       int toldMs = peer.takeToldMs();
       if (nowMs - peer.heardMs > RESET_MS) {
@@ -253,7 +292,7 @@ public final class LinkMonitor {
     long nowMs = clockMs.getAsLong();
     peer.resetAtMs = peer.resetAtMs == 0 ? ranMs() + RESET_MS : peer.resetAtMs;
     if (ranMs() > peer.resetAtMs) {
-      peer.resetAtMs = ranMs() + 2 * RESET_MS * Pace.of(peer.health);
+      peer.resetAtMs = ranMs() + 2 * resetMs(node);
       // Another identity may have taken over the address, and its links are in use.
       if (peers.all().stream()
           .noneMatch(
@@ -267,7 +306,7 @@ public final class LinkMonitor {
   }
 
   /** A clock that leaves this node's pauses out, in which it could hear nobody. */
-  long ranMs() {
+  public long ranMs() {
     return ranMs + Math.min(clockMs.getAsLong() - watchedMs, MAX_STEP_MS);
   }
 }

@@ -7,6 +7,8 @@ import org.evbuf.server.scheduler.TransitDelay;
 
 /** What a node knows of another, and of the links between them. */
 final class Peer {
+  private static final long NOT_ARRIVING = Long.MAX_VALUE;
+
   final long id;
   final List<PeerMessage> outbox = new ArrayList<>();
   final LinkWatch control = new LinkWatch();
@@ -15,6 +17,9 @@ final class Peer {
   String address = "";
   NodeHealth health = NodeHealth.UNKNOWN;
   long heardMs = Long.MIN_VALUE / 2;
+
+  /** The same by the time that this node has run. */
+  long heardRanMs = heardMs;
 
   /** When it sent its newest word, by this node's clock. */
   long spokeMs = heardMs;
@@ -46,6 +51,18 @@ final class Peer {
   /** When it sent the newest data that has come, by its clock. */
   long newestDataMs = Long.MIN_VALUE;
 
+  /** When it sent that, by this node's clock. */
+  private long dataSpokeMs = heardMs;
+
+  /** When the next packet on its data link was first seen to be arriving. */
+  private long arrivingSinceMs = NOT_ARRIVING;
+
+  /** When its data link last brought anything, by the time that this node has run. */
+  long dataMovedMs = Long.MIN_VALUE / 2;
+
+  /** How long that had been on its way, at most. */
+  long dataQueuedMs;
+
   long congestedUntilMs = Long.MIN_VALUE;
 
   /** See {@link Packet.Timing#yourWayMs}. */
@@ -72,9 +89,11 @@ final class Peer {
     transitMs = transit.onMessage(timing.sentMs(), heardMs);
     if (packet.work().onDataLink()) {
       dataTransitMs = Math.max(0, transitMs - unreadMs);
+      arrivingSinceMs = NOT_ARRIVING;
       // A link that was given up may go on delivering beside the next, and would inflate its rate.
       if (timing.sentMs() >= newestDataMs) {
         newestDataMs = timing.sentMs();
+        dataSpokeMs = transit.sentAtMs(timing.sentMs(), heardMs);
         meter.onData(Packet.CODEC.size(packet), dataTransitMs, heardMs);
       }
     } else if (timing.sentMs() != 0) {
@@ -90,6 +109,18 @@ final class Peer {
       spokeMs = heardMs - transitMs;
       missesUs = forThisNode ? work.dataLinkStalled() : missesUs;
     }
+  }
+
+  /** Its data link has brought a packet or a part of one, or has some that wait to be read. */
+  void onDataMoved(long nowMs, long ranMs) {
+    dataMovedMs = ranMs;
+    dataQueuedMs = nowMs - dataSpokeMs;
+  }
+
+  /** More has come of a large packet, which has so been held up for as long at least. */
+  void onDataArriving(long nowMs, int unreadMs) {
+    arrivingSinceMs = Math.min(arrivingSinceMs, nowMs);
+    dataTransitMs = (int) Math.max(dataTransitMs, nowMs - arrivingSinceMs - unreadMs);
   }
 
   /**

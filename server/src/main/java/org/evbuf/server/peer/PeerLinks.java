@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import org.evbuf.protocol.net.Link;
 import org.evbuf.protocol.net.MemoryBudget;
@@ -46,6 +47,7 @@ public final class PeerLinks implements Link.Listener {
   private final Map<Link, Key> keys = new HashMap<>();
   private final Set<Link> unflushed = new LinkedHashSet<>();
   private final List<String> broken = new ArrayList<>();
+  private LongConsumer arrivals = node -> {};
 
   public PeerLinks(
       ByteLimits limits, MemoryBudget memory, Link.Dialer dialer, LongSupplier clockMs) {
@@ -151,6 +153,15 @@ public final class PeerLinks implements Link.Listener {
   public boolean refusedSince(String address, long sinceMs) {
     Route route = routes.get(new Key(address, false));
     return route != null && route.refusedMs >= sinceMs;
+  }
+
+  /** More has come of a packet that is slow to cross the node's own data link. */
+  public void onDataArriving(long node) {
+    arrivals.accept(node);
+  }
+
+  void tellArrivalsTo(LongConsumer listener) {
+    arrivals = listener;
   }
 
   /** The addresses whose links have broken since the last call. */

@@ -73,6 +73,7 @@ public final class PeerTable {
     this.clockMs = clockMs;
     links = new LinkMonitor(this, routes, clockMs, backlogMs, decisions);
     detours = new PeerDetours(self.id(), links::ranMs);
+    routes.tellArrivalsTo(links::onDataArriving);
   }
 
   public long selfId() {
@@ -142,7 +143,7 @@ public final class PeerTable {
     }
     int unreadMs = relayed || !packet.work().onDataLink() ? 0 : links.unreadMs(peer);
     peer.note(packet, packet.to() == self.id(), packet.yourBoot() == self.boot(), unreadMs);
-    links.onHeard(peer);
+    links.onHeard(peer, packet.work().onDataLink());
     peer.vouched |= packet.yourBoot() == self.boot();
     if (restarted || packet.yourBoot() != self.boot()) {
       waiting.add(peer);

@@ -302,6 +302,18 @@ public final class Leadership<E extends LogEntry> {
     return followers.all.stream().anyMatch(follower -> follower.node == node && follower.live());
   }
 
+  /** Whether this other member has every committed entry, without which it gets no vote here. */
+  public boolean hasCommitted(long node) {
+    Progress follower = followers.get(node);
+    return follower != null && follower.match >= log.commit();
+  }
+
+  /** Whether the log no longer reaches back to this other member. */
+  public boolean needsState(long node) {
+    Progress follower = followers.get(node);
+    return follower != null && follower.sent < log.baseIndex();
+  }
+
   /** Whether the member could be counted on for the next commit. A broken link shows at once. */
   public boolean keepsUp(long node) {
     Progress follower = followers.get(node);
@@ -407,6 +419,32 @@ public final class Leadership<E extends LogEntry> {
   /** No replica needs these entries or their digests. A leaver's trail may need any. */
   long heldByAll() {
     return attendance.owesLeaver() ? 0 : followers.heldByAll();
+  }
+
+  /**
+   * The member is being sent the present state, which is of no use without the entries after it. So
+   * the log keeps those, up to so many more than usual.
+   */
+  public void keepLogFor(long node, long extraEntries) {
+    Progress follower = followers.get(node);
+    if (follower != null) {
+      follower.stateIndex = log.commit();
+      follower.extraEntries = extraEntries;
+    }
+  }
+
+  /** Where the log may be trimmed, if it usually is at {@code index}. */
+  long trimmable(long index) {
+    long least = index;
+    for (Progress follower : followers.all) {
+      long neededAfter = Math.max(follower.stateIndex, follower.match);
+      boolean caughtUp = follower.match >= Math.max(follower.stateIndex, index);
+      if (caughtUp || index - neededAfter > follower.extraEntries) {
+        follower.extraEntries = 0;
+      }
+      least = follower.extraEntries > 0 ? Math.min(least, neededAfter) : least;
+    }
+    return least;
   }
 
   boolean hasMajority() {

@@ -56,6 +56,12 @@ final class Progress {
   /** If it has asked to rejoin, it has acknowledged nothing beyond here. */
   long stoppedBy = Long.MAX_VALUE;
 
+  /** Where the last state that it was sent ends. */
+  long stateIndex;
+
+  /** How many entries more than usual the log keeps for it, until it has caught up from there. */
+  long extraEntries;
+
   long round;
   int attempt;
   int refusals;

@@ -137,6 +137,11 @@ public final class RaftGroup<E extends LogEntry> {
     return syncState.installing();
   }
 
+  /** Whether its messages wait for the disk, as the acknowledgement of a new state does. */
+  public boolean holdsMessagesBack() {
+    return !hardState.durable();
+  }
+
   // Inputs.
 
   /** All of a node's groups get the same {@code tick} number, so their heartbeats share packets. */
@@ -178,7 +183,8 @@ public final class RaftGroup<E extends LogEntry> {
       acknowledge();
     }
     if (tick % 8 == 0) {
-      follower.trim(Math.max(heldByAll, log.commit() - policy.keptEntries()));
+      long index = Math.max(heldByAll, log.commit() - policy.keptEntries());
+      follower.trim(leadership == null ? index : leadership.trimmable(index));
       log.forgetDigestsBefore(heldByAll);
     }
   }

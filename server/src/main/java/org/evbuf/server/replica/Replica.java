@@ -192,6 +192,11 @@ public abstract sealed class Replica permits EventReplica, ControllerReplica {
     return raft.wantsState(from, state);
   }
 
+  /** See {@link RaftGroup#holdsMessagesBack}. */
+  public boolean holdsMessagesBack() {
+    return raft.holdsMessagesBack();
+  }
+
   /** See {@link RaftGroup#diverge}. */
   public void diverge(long peer) {
     raft.diverge(peer);

@@ -19,4 +19,9 @@ public final class TransitDelay {
     aheadMs.add(sentMs - nowMs, nowMs);
     return (int) Math.max(0, Math.min(aheadMs.get() - (sentMs - nowMs), RecentPeak.PERIOD_MS));
   }
+
+  /** By this node's clock, when the message that has just come was sent, however long ago. */
+  public long sentAtMs(long sentMs, long nowMs) {
+    return sentMs == 0 ? nowMs : sentMs - aheadMs.get();
+  }
 }

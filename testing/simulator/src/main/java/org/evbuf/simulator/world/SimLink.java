@@ -28,6 +28,9 @@ final class SimLink implements Link {
   /** One read ends after this much work. */
   private static final int READ_US = 500;
 
+  /** How often the receiver hears that more of a slow frame has come. */
+  private static final int PROGRESS_US = 100_000;
+
   /** Whether it was dialled for bulk data. */
   boolean bulk;
 
@@ -128,19 +131,32 @@ final class SimLink implements Link {
       int rate = bulk && flushedFrames > 0 ? network.dataRate(host) : 0;
       int frames = rate == 0 ? flushedFrames : 1;
       long sendingUs = rate == 0 ? 0 : 1_000_000L * outbound.get(0).length / rate;
+      for (long atUs = PROGRESS_US; atUs < sendingUs; atUs += PROGRESS_US) {
+        timeline.afterUs(atUs, () -> reportProgress(to));
+      }
       timeline.afterUs(
           program.busyUs() + sendingUs + network.latencyUs() + network.lagUs(host, target),
           () -> arrive(to, frames, FIRST_BACKOFF_MS));
     }
   }
 
+  private void reportProgress(SimLink to) {
+    if (!vanished && !to.closed && to.unread.isEmpty() && passes(1)) {
+      to.program.accept(to.number, () -> to.listener.onFrameProgress(to));
+    }
+  }
+
+  private boolean passes(int frames) {
+    return network.passes(host, target)
+        && (!bulk || network.passesData(host, target))
+        && network.fits(host, target, role, outbound.subList(0, frames));
+  }
+
   private void arrive(SimLink to, int frames, int backoffMs) {
     if (vanished) {
       return;
     }
-    if (!network.passes(host, target)
-        || (bulk && !network.passesData(host, target))
-        || !network.fits(host, target, role, outbound.subList(0, frames))) {
+    if (!passes(frames)) {
       int nextMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
       if (!closed || backoffMs < MAX_BACKOFF_MS) {
         timeline.afterMs(backoffMs, () -> arrive(to, frames, nextMs));
