@@ -58,8 +58,32 @@ Nine nodes and the load shared four cores of a busy host. Each row is one run of
 - The last row lost one range that was under way, as [the slow node succeeded its dead owner](../bugs/starved-follower-succeeds-a-dead-owner.md).
 - The changes' own gains were not measured apart on real processes.
 
+## Peers judge
+
+The patience above rested on the slow node's own word, and [that failed](../bugs/events-go-unclaimed-beside-a-stalling-node.md). In 0.18.0 each node times its neighbours' silences instead, leaving out its own pauses (`Pace`).
+
+| A neighbour | Is then |
+|---|---|
+| Comes back from a silence of 0.75 s or more | Waited for twice as long as its longest recent one. That grows threefold at most with each, up to 20 s |
+| Is heard for 3 s without such a silence | Waited for as any other |
+| Is silent for 1 s twice in 10 s | Chosen last, given no group back, and told so for as long |
+| Is told so by most of those that it hears steadily | Starved, whatever it measures, and hands its groups over |
+
+So a member either runs for long enough to elect an owner and serve, or is waited for. The node's own measure still finds a shortage that makes no silence.
+
+| Option | Why not |
+|---|---|
+| A better measure of its own processor | The first was mended twice, and still missed. Any such measure has to reach the peers, over links that they have just closed |
+| The whole patience after one silence | A node that is cut off twice would go on as an owner for up to 20 s the second time |
+| Remembering silences for 20 to 40 s | Likewise, for every node that was once paused |
+| Longer election timeouts for a slow owner | A failover would be slower, and a group with a choice is better off without that owner |
+| Keeping a silent link, and dialling none | After a real cut, TCP's back-off is as long as the cut was |
+| Dropping the new link once the peer's count of packets moves | After a cut it moves too, for packets from just before |
+
+A wrong guess was that patience would do. The bug has three more causes, which it had hidden.
+
 ## Not done
 
 - A third of the slow node's time goes to the entries of groups that don't need it. Holding those back would leave it seconds to catch up when a second fault makes it needed, so that was not built.
-- A node that is stopped for over 2 s at a time has its links dialled afresh before it can say that it is starved. In the simulator, with stops of 2.6 s, that lasted for 30 s, and verdicts then missed their deadline.
+- A call that needs the slow member ends in doubt if its deadline is shorter than that member's stops. A new client of three nodes needs that member's word on its first map.
 - Whether the run on 340 machines had this cause is not shown. It had the same signs: peers' "incoming data is lost", and nodes that fetched for minutes. There the kernel's counters did show stolen time, so the first point may not apply.

@@ -109,6 +109,12 @@ final class RelayedLink implements Link {
   }
 
   @Override
+  public boolean opened() {
+    SocketLink socket = farEnd.socket;
+    return socket != null && socket.opened();
+  }
+
+  @Override
   public Release release() {
     return farEnd.socket().release();
   }

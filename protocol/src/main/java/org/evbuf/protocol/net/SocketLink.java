@@ -70,8 +70,10 @@ final class SocketLink implements Link {
 
   private State state = State.OPENING;
 
-  /** A {@link RelayedLink} reads it from another thread. */
+  /** A {@link RelayedLink} reads these two from another thread. */
   private volatile int level;
+
+  private volatile boolean opened;
 
   private boolean flushWanted;
   private boolean waitingForRoom;
@@ -206,6 +208,11 @@ final class SocketLink implements Link {
   @Override
   public boolean opening() {
     return state == State.OPENING;
+  }
+
+  @Override
+  public boolean opened() {
+    return opened;
   }
 
   @Override
@@ -572,6 +579,7 @@ final class SocketLink implements Link {
       }
 
       state = State.OPEN;
+      opened = true;
       handshakeDeadline.cancel(false);
       endTurn();
       if (flushWanted) {

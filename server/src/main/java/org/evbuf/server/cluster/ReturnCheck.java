@@ -86,10 +86,16 @@ public final class ReturnCheck {
     return open || knowsOfLaterLineage();
   }
 
-  /** A cut may be of any length, so the node asks as the cut ends. */
+  /**
+   * A cut may be of any length, so the node asks as the cut ends. If its only neighbour stalls, it
+   * has not been away, and would ask for ever.
+   */
   public void onHeard(long node) {
     long nowMs = clockMs.getAsLong();
-    if (nowMs - heardMs >= AWAY_MS && cachedMap.hasNode(node) && nowMs - beganMs >= AWAY_MS) {
+    if (nowMs - heardMs >= AWAY_MS
+        && cachedMap.hasNode(node)
+        && nowMs - beganMs >= AWAY_MS
+        && !peers.links.wokeAsUsual(node)) {
       begin();
     }
     heardMs = nowMs;

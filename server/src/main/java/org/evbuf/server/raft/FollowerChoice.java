@@ -64,7 +64,9 @@ final class FollowerChoice {
     this.limits = limits;
     this.followers = followers;
     bestFirst =
-        Comparator.comparing((Progress each) -> !each.keepsUp() || each.match < firstIndex)
+        // A dead one tells of no load, and would otherwise seem quicker than one that is behind.
+        Comparator.comparing((Progress each) -> !each.live())
+            .thenComparing(each -> !each.keepsUp() || each.match < firstIndex)
             .thenComparing(this::resort)
             .thenComparing(each -> !isInMidRange(each))
             .thenComparingInt(

@@ -6,7 +6,6 @@ import org.evbuf.protocol.Fitness;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.fitness.Assessor;
 import org.evbuf.server.peer.NodeLoad;
-import org.evbuf.server.peer.Pace;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.RaftPolicy;
 import org.evbuf.server.store.Store;
@@ -71,7 +70,7 @@ final class RolePolicy implements RaftPolicy {
 
   @Override
   public int paceOf(long node) {
-    return Pace.of(peers.healthOf(node));
+    return peers.paceOf(node);
   }
 
   @Override

@@ -134,8 +134,8 @@ public final class Nonsense {
       constructor.setAccessible(true);
       Object[] values = Arrays.stream(parts).map(part -> value(part.getGenericType())).toArray();
       if (Leveled.class.isAssignableFrom(type)) {
-        // It comes first, and no byte stands for a level that the release lacks.
-        values[0] = Release.FIRST_LEVEL;
+        // It comes first, and only the highest has a form for all that the unit may carry.
+        values[0] = Release.OWN.highestLevel();
       }
       return Optional.of(constructor.newInstance(values));
     } catch (InvocationTargetException refused) {

@@ -91,6 +91,11 @@ final class Isolation {
     }
 
     @Override
+    public boolean opened() {
+      return real.opened();
+    }
+
+    @Override
     public String address() {
       return real.address();
     }

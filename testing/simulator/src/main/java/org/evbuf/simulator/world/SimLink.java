@@ -263,6 +263,11 @@ final class SimLink implements Link {
   }
 
   @Override
+  public boolean opened() {
+    return peer != null;
+  }
+
+  @Override
   public Role role() {
     return role;
   }

@@ -10,6 +10,7 @@ public final class SimProcessor implements Processors {
 
   private final Timeline timeline;
   private double taken;
+  private boolean hidden;
   private long accountedUs;
 
   /** Work that has been charged, and is not done yet. */
@@ -31,6 +32,11 @@ public final class SimProcessor implements Processors {
       account();
       taken = 0;
     };
+  }
+
+  /** From now on the kernel gives no accounts, so a node takes itself to get all that it needs. */
+  public void hideAccounts() {
+    hidden = true;
   }
 
   /** Returns how long so much work takes. */
@@ -57,6 +63,9 @@ public final class SimProcessor implements Processors {
 
   @Override
   public Optional<Times> read() {
+    if (hidden) {
+      return Optional.empty();
+    }
     // Even a program whose frames cost nothing needs the core for this.
     dueUs += 100;
     account();
