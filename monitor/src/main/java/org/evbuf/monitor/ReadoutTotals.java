@@ -28,7 +28,6 @@ final class ReadoutTotals {
   /** A readout that sends seldom is silent only once it has missed so many turns. */
   private static final int MISSED_TURNS = 3;
 
-  private static final int LATE_AFTER_MS = 500;
   private static final long RECENT_MS = 1000L * ReadoutReport.RECENT_SECONDS;
 
   private ReadoutTotals() {}
@@ -51,7 +50,7 @@ final class ReadoutTotals {
         state = replaced.contains(each.name()) ? State.REPLACED : State.SILENT;
       } else if (each.recent().refused() > 0) {
         state = State.REFUSED;
-      } else if (Math.max(each.lagMs() - usualLagMs, each.ownDelayMs()) >= LATE_AFTER_MS) {
+      } else if (Math.max(each.lagMs() - usualLagMs, each.ownDelayMs()) >= ReadoutReport.LATE_MS) {
         state = State.LATE;
       } else {
         state = overdueMs(each) > RECENT_MS ? State.QUIET : State.OK;

@@ -29,6 +29,9 @@ public record ReadoutReport(
     @Since(value = NodeReport.FLOW_LEVEL, droppable = true) int ownDelayMs) {
   public static final int RECENT_SECONDS = 4;
 
+  /** A readout is late by so much or more. */
+  public static final int LATE_MS = 500;
+
   /** A node keeps no more, over all runs. */
   public static final int MOST_KEPT = 4096;
 

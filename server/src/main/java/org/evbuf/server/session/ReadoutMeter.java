@@ -22,7 +22,6 @@ final class ReadoutMeter {
     final long number;
     Counts counts = Counts.NONE;
     long lagSumMs;
-    int longestOwnDelayMs;
     int lagSamples;
 
     Second(long number) {
@@ -38,6 +37,7 @@ final class ReadoutMeter {
   /** The last few in which it was active, so that a pause leaves its lag as it was. */
   private final ArrayDeque<Second> seconds = new ArrayDeque<>(ReadoutReport.RECENT_SECONDS + 1);
 
+  private final OwnDelay ownDelay = new OwnDelay();
   private Counts total = Counts.NONE;
   private long lastMs;
   private long firstEvent = -1;
@@ -67,10 +67,10 @@ final class ReadoutMeter {
         onTyped(rows.type(row), rows.event(row));
       }
     }
+    ownDelay.onPut(ownDelayMs, nowMs);
     if (lagMs >= 0) {
       Second second = secondAt(nowMs);
       second.lagSumMs += lagMs;
-      second.longestOwnDelayMs = Math.max(second.longestOwnDelayMs, ownDelayMs);
       second.lagSamples++;
     }
   }
@@ -141,19 +141,7 @@ final class ReadoutMeter {
         lagMs(),
         total,
         recent,
-        ownDelayMs(now));
-  }
-
-  /** What most of the last seconds reach, so a start or a failover doesn't count. */
-  private int ownDelayMs(long now) {
-    int[] delays =
-        seconds.stream()
-            .filter(second -> second.number >= now - ReadoutReport.RECENT_SECONDS)
-            .mapToInt(second -> second.longestOwnDelayMs)
-            .sorted()
-            .toArray();
-    int most = ReadoutReport.RECENT_SECONDS / 2 + 1;
-    return delays.length < most ? 0 : delays[delays.length - most];
+        ownDelay.ms(nowMs));
   }
 
   /** The median of the seconds' means, which one stall doesn't move. */

@@ -80,7 +80,9 @@ class ReadoutTableTest {
     assertThat(listed().get(0))
         .returns(0, ReadoutReport::lagMs)
         .returns(3_000, ReadoutReport::ownDelayMs);
-    nowMs += 5_000;
+    nowMs += 4_000;
+    assertThat(listed().get(0).ownDelayMs()).as("while its trigger pauses").isEqualTo(3_000);
+    nowMs += 4_000;
     assertThat(listed().get(0).ownDelayMs()).as("once it has stopped").isZero();
   }
 
