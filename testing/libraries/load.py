@@ -66,7 +66,9 @@ class Load:
         program = self._testbed.program
         self._readouts = [program(language, "readout", "readout") for language in LANGUAGES]
         self.workers = [
-            program(language, "worker", style, stage, 2 if stage == "archive" else 1)
+            program(language, "archiver", style, stage, 2)
+            if stage == "archive"
+            else program(language, "worker", style, stage, 1)
             for language, style, stage in itertools.product(LANGUAGES, ("loop", "batches"), STAGES)
         ]
         tasks = list(itertools.product((self._trigger, self._operate, self._observe), FIRST_EVENTS))

@@ -89,8 +89,8 @@ class Testbed(contextlib.ExitStack):
             "PYTHONPATH": str(CHECKOUT / "clients/python/src"),
             "XDG_STATE_HOME": str(self.folder),
         }
-        roles = enumerate(("readout", "worker", "operator"), options.port + options.nodes)
-        self.ports = {role: port for port, role in roles}
+        roles = ("readout", "worker", "operator", "archiver")
+        self.ports = {role: port for port, role in enumerate(roles, options.port + options.nodes)}
 
     def start(self):
         (self.folder / "programs").mkdir(parents=True)
@@ -103,7 +103,7 @@ class Testbed(contextlib.ExitStack):
         ship = f"install -D {{file}} {far}/{{name}}.part && mv {far}/{{name}}.part {far}/{{name}}"
         files = ["--out", self.folder / "spool", "--file-time", "1s", "--ship", ship]
         self.call("mark-volume", "--trial", self.folder / "spool")
-        self.archiver = self._service("archiver", "worker", "archive", "--run", 1, *files)
+        self.archiver = self._service("archiver", "archiver", "archive", "--run", 1, *files)
         self.await_health()
 
     def call(self, *words, evbuf=None, check=True):
