@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A client that has a role's credentials says what is not so. */
 @Tag("slow")
@@ -98,6 +99,16 @@ class FaultyClientScenarioTest {
   @ParameterizedTest
   @CsvSource({"OBSERVER, 20", "WORKER, 1", "READOUT, 1"})
   void complaintsForMadeUpClientsMoveNoGroup(Role role, int links) {
+    assertComplaintsMoveNoGroup(role, links);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/many-links-pass-for-many-clients.md")
+  void norDoThoseOfOneWorkerOnManyLinks() {
+    assertComplaintsMoveNoGroup(Role.WORKER, 20);
+  }
+
+  private void assertComplaintsMoveNoGroup(Role role, int links) {
     SimNode accused = scenario.ownerOf(0);
     SimNode neighbour = scenario.followersOf(0).get(0);
     List<Wire> wires = LongStream.range(0, links).mapToObj(i -> new Wire(role, neighbour)).toList();
