@@ -8,4 +8,6 @@ Status: fixed
 
 **Fix.** A seed gives types to no more runs than fit in a quarter of its index, and always to one. The other nine seeds in ten are as before, and so are all demands.
 
+**It came back** with seed 186 at `187471d7`, whose index of 64 KB held 14 groups on a node. With no payload, their runs took 37 KB of the 43 KB that held events may have, as even one run with types was too many. So a drawn index is now at least 12 KB for each replica that a node starts with. That raises three of the first 1,000 seeds' indexes, to at most 120 KB, and draws no further number. A default node has over 5 MB for each.
+
 **Test.** None shows it now, as the change deals that seed anew.

@@ -25,6 +25,13 @@ public record Layout(
   /** What a run's three trigger types take of it, for each replica. */
   private static final int TYPES_BYTES = 2 * KIB;
 
+  /**
+   * A seed's runs take about 3 KiB in a replica that has no events, and a node may come to have
+   * half as many replicas again. With the part for deleted events, that leaves a third for held
+   * ones.
+   */
+  private static final int LEAST_REPLICA_BYTES = 12 * KIB;
+
   /** So many clusters are large enough for their runs to have judges. */
   private static final double JUDGED_SHARE = 0.3;
 
@@ -41,13 +48,16 @@ public record Layout(
   public static Layout draw(SeededRandom random) {
     int replicas = random.chance(0.8) ? 3 : random.oneOf(1, 5, 5);
     int segmentBytes = random.oneOf(32, 48, 64) * KIB;
-    return new Layout(
+    ClusterMap.Shape shape =
         new ClusterMap.Shape(
             random.chance(JUDGED_SHARE)
                 ? random.between(7, 9)
                 : Math.max(replicas, 3) + random.oneOf(0, 0, 1, 1, 2),
             replicas,
-            random.oneOf(1, 1, 1, 2)),
+            random.oneOf(1, 1, 1, 2));
+    long leastIndexBytes = (long) shape.groupsPerNode() * replicas * LEAST_REPLICA_BYTES;
+    return new Layout(
+        shape,
         1,
         random.between(30, 60),
         new StoreSizes(
@@ -57,7 +67,9 @@ public record Layout(
             random.between(4, 24),
             (long) segmentBytes * random.between(2, 12),
             random.oneOf(1, 2, 4) * KIB),
-        random.chance(0.1) ? (long) KIB * random.between(60, 200) : AMPLE_INDEX_BYTES,
+        random.chance(0.1)
+            ? Math.max(leastIndexBytes, (long) KIB * random.between(60, 200))
+            : AMPLE_INDEX_BYTES,
         new ByteLimits(segmentBytes / random.oneOf(4, 32, 128, 512)));
   }
 
