@@ -82,6 +82,18 @@ So a member either runs for long enough to elect an owner and serve, or is waite
 
 A wrong guess was that patience would do. The bug has three more causes, which it had hidden.
 
+On real processes, on four cores of a busy host:
+
+| Run | Before | After |
+|---|---|---|
+| Of three nodes one is dead, and one runs for 0.3 s after each stop of 2.6 s: until 300 events are deleted | 62 s, two batches of verdicts in doubt | 23 s |
+| `crawl.json` at half scale: runs that finished every event, and that were `ok` | 3 and 2 of 3 | 4 and 2 of 4 |
+| Its longest wait for a claim, where workers start at 20 s | 21 to 23 s | 20 s |
+| Its longest put | 0.6, 0.9 and 1.5 s | 1.1, 1.1, 2.6 and 3.4 s |
+
+At that scale the 512 unclaimed events didn't show in either build. The two long puts went to the slow node within a second of its being slowed, and waited for its handover. Earlier builds had such puts too, and these runs are too few to say whether they are now more common.
+With runs of 30 ms between the stops, a group commits once in each, and the elections take 20 to 40 s.
+
 ## Not done
 
 - A third of the slow node's time goes to the entries of groups that don't need it. Holding those back would leave it seconds to catch up when a second fault makes it needed, so that was not built.
