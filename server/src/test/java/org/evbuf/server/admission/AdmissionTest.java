@@ -413,8 +413,9 @@ class AdmissionTest {
       pass(i % 10 == 0 ? Ticks.TICK_MS : 0);
     }
     putOverASlowLink();
-    overload(800);
     assertThat(held(0, 3500, manyEvents(1))).containsOnly(TAKEN);
+    overload(800);
+    assertThat(held(0, 3500, manyEvents(1001))).containsOnly(TAKEN);
   }
 
   @Test

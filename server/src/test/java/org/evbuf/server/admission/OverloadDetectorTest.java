@@ -66,7 +66,6 @@ class OverloadDetectorTest {
 
   @Test
   void aPatientReadoutNeitherDelaysTheSignalNorEndsIt() {
-    putsWait(500, 500);
     putFromNewLink(60_000);
     putsWait(1_500, 200);
     assertThat(detector.busy()).isTrue();

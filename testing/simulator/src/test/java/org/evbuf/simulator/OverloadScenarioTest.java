@@ -61,7 +61,7 @@ public class OverloadScenarioTest {
   private static final Overload FILLING =
       new Overload(Case.of(Shape.DENSE, 2, SLOWER, 40), model -> {}, 500, 88);
   private static final Overload SLOW_FARM =
-      new Overload(Case.of(Shape.DENSE, 0.8, 2, 40), model -> model.filterMs = 4_000, 500, 88);
+      new Overload(Case.of(Shape.DENSE, 0.8, 2, 40), model -> model.filterMs = 4_000, 500, 97);
 
   private static Result assertLevelsOff(Overload overload) {
     Result result = overload.run(1);
@@ -102,14 +102,25 @@ public class OverloadScenarioTest {
     assertThat(DENSE.run(1).inWholePercent()).isGreaterThanOrEqualTo(99.9);
   }
 
-  /** One run may be free of doubt by chance, but not all of these. */
+  @Test
+  @ExpectedToFail(value = ONSET_BUG, withExceptions = AssertionError.class)
+  void savesOver97PercentInWholeEvents() {
+    inFiveSeedsOfEveryShape(
+        result -> assertThat(result.inWholePercent()).as("in whole events").isGreaterThan(97));
+  }
+
   @Test
   @ExpectedToFail(value = ONSET_BUG, withExceptions = AssertionError.class)
   void leavesNoPutInDoubt() {
+    inFiveSeedsOfEveryShape(result -> assertThat(result.inDoubtPercent()).as("in doubt").isZero());
+  }
+
+  /** One run may meet a demand by chance, but not all of these. */
+  private static void inFiveSeedsOfEveryShape(Consumer<Result> demand) {
     for (Overload overload :
         List.of(DENSE, FAR_APART, HASHED, THREE_RUNS, LARGE, LAGGING, DYING, FILLING, SLOW_FARM)) {
       for (long seed = 1; seed <= 5; seed++) {
-        assertThat(overload.run(seed).inDoubtPercent()).as("in doubt").isZero();
+        demand.accept(overload.run(seed));
       }
     }
   }

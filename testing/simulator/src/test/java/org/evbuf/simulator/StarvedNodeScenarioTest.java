@@ -88,8 +88,8 @@ class StarvedNodeScenarioTest {
   void aGroupWithTwoStarvedMembersGoesToTheThird() {
     List<SimNode> starved = model.nodes.subList(0, 2);
     starved.forEach(this::starve);
-    putFor(2_500);
 
+    assertThat(putFor(2_500).longestPutMs()).isLessThan(300);
     assertThat(starved).noneMatch(model::ownsAGroup);
   }
 
@@ -131,15 +131,17 @@ class StarvedNodeScenarioTest {
   @ParameterizedTest
   @ValueSource(ints = {2_000, 2_100, 2_250, 2_350})
   void rangesLeaveAFitNodeThatCannotCarryItsShare(int healthyMs) {
-    assertThat(longestPutMsBesideANarrowLink(9, healthyMs)).isLessThan(1_000);
+    assertThat(longestPutMsBesideANarrowLink(9, healthyMs)).isLessThan(500);
   }
 
   @Test
   @ExpectedToFail(
-      value = "Without stand-ins, only an unfit node is relieved",
+      value = "journal/bugs/small-cluster-waits-for-a-slow-node.md",
       withExceptions = AssertionError.class)
   void soTheyDoInASmallCluster() {
-    assertThat(longestPutMsBesideANarrowLink(6, 2_000)).isLessThan(500);
+    for (int healthyMs : new int[] {2_000, 2_100, 2_250, 2_350}) {
+      assertThat(longestPutMsBesideANarrowLink(6, healthyMs)).isLessThan(500);
+    }
   }
 
   /** The link's queue stays too short for a verdict. */

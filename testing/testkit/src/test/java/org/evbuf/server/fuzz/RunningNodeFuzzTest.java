@@ -213,7 +213,7 @@ class RunningNodeFuzzTest {
           .isTrue();
     }
 
-    assertThat(repliesSeen).contains("INVALID", "DENIED", "Answers");
+    assertThat(repliesSeen).contains("INVALID", "DENIED", "Answers", "Shed", "Claimed", "Page");
     assertThatAnotherRunIsServed();
   }
 
