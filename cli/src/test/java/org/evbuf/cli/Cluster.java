@@ -8,7 +8,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.evbuf.client.ClientOptions;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.net.Credentials;
@@ -60,11 +59,7 @@ final class Cluster implements AutoCloseable {
 
   /** With the credentials that its commands use, if any. */
   EvbufClient connect() {
-    return connect(options -> options);
-  }
-
-  EvbufClient connect(UnaryOperator<ClientOptions> change) {
-    ClientOptions options = change.apply(ClientOptions.of(shell.environment.get("EVBUF_CONNECT")));
+    ClientOptions options = ClientOptions.of(shell.environment.get("EVBUF_CONNECT"));
     String file = shell.environment.get(CredentialsOption.VARIABLE);
     try {
       return EvbufClient.connect(

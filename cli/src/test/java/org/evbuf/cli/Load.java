@@ -22,7 +22,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.EvbufClient;
@@ -43,14 +42,11 @@ final class Load implements AutoCloseable {
   private static final int MOST_UNANSWERED = 2_000;
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-  /** A longer gap between two looks at the clock is a freeze of this process. */
-  private static final long LONGEST_TICK_MS = 250;
-
   private record Key(long event, int subdetector) {}
 
   private final EvbufClient client;
   private final boolean obeysBusy;
-  private final ExecutorService threads = Executors.newFixedThreadPool(3);
+  private final ExecutorService threads = Executors.newFixedThreadPool(2);
   private final Semaphore unanswered = new Semaphore(MOST_UNANSWERED);
   private final Set<Key> saved = ConcurrentHashMap.newKeySet();
   private final Queue<Answer> notSaved = new ConcurrentLinkedQueue<>();
@@ -58,8 +54,6 @@ final class Load implements AutoCloseable {
   private final Set<Long> finished = ConcurrentHashMap.newKeySet();
   private final AtomicLong newestFinished = new AtomicLong();
   private final AtomicLong nextEvent = new AtomicLong();
-  private final AtomicLong awakeMs = new AtomicLong();
-  private final AtomicLong slowestPutMs = new AtomicLong();
   private final Set<Long> tokens = new HashSet<>();
   private final Map<Long, Long> lastTokens = new HashMap<>();
   private final Set<Key> readBeforeDelete = new HashSet<>();
@@ -79,16 +73,10 @@ final class Load implements AutoCloseable {
     return new Load(cluster.connect(), true);
   }
 
-  /** Its calls outlast any stall of the machine, so only a lasting fault fails one. */
-  static Load patient(Cluster cluster) {
-    return new Load(cluster.connect(options -> options.withDeadline(Shell.PATIENCE)), false);
-  }
-
   Load(EvbufClient client, boolean obeysBusy) {
     this.obeysBusy = obeysBusy;
     this.client = client;
     client.admin().openRun(RUN, RunSettings.of(SUBDETECTORS).withRangeWidth(4)).join();
-    threads.execute(this::countTimeAwake);
     readout = threads.submit(this::putEvents);
     worker = threads.submit(this::filterEvents);
   }
@@ -109,11 +97,6 @@ final class Load implements AutoCloseable {
                 assertThat(saved.stream().filter(key -> key.event < events).count())
                     .as("saved puts; given up: %s", givenUp)
                     .isEqualTo(events * SUBDETECTORS));
-  }
-
-  /** The longest wait for a put's answer, without the time that this process was frozen. */
-  Duration slowestPut() {
-    return Duration.ofMillis(slowestPutMs.get());
   }
 
   /** The answers to puts other than {@code SAVED}. */
@@ -152,16 +135,6 @@ final class Load implements AutoCloseable {
     return ledger.begun() == ledger.deleted() + ledger.kept();
   }
 
-  private void countTimeAwake() {
-    long beforeMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-    while (working) {
-      LockSupport.parkNanos(10_000_000);
-      long nowMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
-      awakeMs.addAndGet(Math.min(nowMs - beforeMs, LONGEST_TICK_MS));
-      beforeMs = nowMs;
-    }
-  }
-
   private Void putEvents() throws InterruptedException {
     while (putting) {
       if (obeysBusy && isBusy()) {
@@ -184,16 +157,7 @@ final class Load implements AutoCloseable {
   }
 
   private void put(Key key) {
-    long sentMs = awakeMs.get();
-    client.put(
-        RUN,
-        key.event,
-        key.subdetector,
-        valueOf(key),
-        result -> {
-          slowestPutMs.accumulateAndGet(awakeMs.get() - sentMs, Math::max);
-          record(key, result);
-        });
+    client.put(RUN, key.event, key.subdetector, valueOf(key), result -> record(key, result));
   }
 
   private void record(Key key, PutResult result) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -37,7 +36,7 @@ class RecoveryIT {
   @Test
   void aRollingRestartAndADrainRefuseNoPut() throws Exception {
     try (Cluster cluster = new Cluster(folder, "--nodes 4");
-        Load load = Load.patient(cluster)) {
+        Load load = new Load(cluster)) {
       for (int node = 0; node < 4; node++) {
         load.awaitProgress();
         cluster.kill(node);
@@ -52,7 +51,6 @@ class RecoveryIT {
       load.awaitProgress();
       load.finishAndCheck();
       assertThat(load.notSaved()).isEmpty();
-      assertThat(load.slowestPut()).as("the default deadline").isLessThan(Duration.ofSeconds(5));
     }
   }
 

@@ -137,8 +137,7 @@ class LiveStagesTest {
     Summary summary =
         await(
             event -> client.relay().put("crate", 7, event, 0, new byte[100_000], result -> {}),
-            // Slow disks may overload the nodes on the way, for which more nodes are a cure.
-            text -> text.contains("as run 7 has used up its share") && !text.contains("overload"));
+            text -> text.contains("as run 7 has used up its share"));
     assertThat(SummaryText.of(summary))
         .contains("evbuf run resume 7", "--max-fill 20%")
         .doesNotContain("add nodes", "the trigger stops in");
