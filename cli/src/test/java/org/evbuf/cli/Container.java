@@ -53,7 +53,7 @@ final class Container implements AutoCloseable {
 
   /** Runs a script as root, up to the first command that fails. */
   Shell.Result attempt(String script) throws IOException, InterruptedException {
-    return shell.client(inside(script), new byte[0]);
+    return shell.start(inside(script), new byte[0]).finish();
   }
 
   /** Returns what a script printed, which must succeed. */

@@ -93,15 +93,7 @@ final class Shell implements AutoCloseable {
   }
 
   Result evbuf(String line, byte[] input) throws IOException, InterruptedException {
-    return client(command(line), input);
-  }
-
-  /** A command that froze before it had reached any node has tested nothing, and runs once more. */
-  Result client(List<String> command, byte[] input) throws IOException, InterruptedException {
-    Result first = start(command, input).finish();
-    return first.err.contains("(none answered, but this client was itself held up")
-        ? start(command, input).finish()
-        : first;
+    return start(command(line), input).finish();
   }
 
   /** Makes folders for archives or dumps. */
