@@ -2,6 +2,8 @@
 
 **Problem.** Four tests on a real clock failed in one run of the whole suite, and passed in three others. One of them showed syncs of 620 ms. So the first guess was that slow disks had caused all four, and it was wrong for three.
 
+The three excuses below [went in 0.18.0](changed-fault-tests-0.18.md#what-0170-had-loosened), once the tests had one budget for the whole machine.
+
 ## No map
 
 `DroppedPutsIT` and `MainJobIT` each had a command end in "no node gave the cluster's map (none answered)". A command was run against three nodes:
