@@ -227,7 +227,14 @@ final class NamesFile {
     for (Row heading : headings) {
       Matcher first = NUMBER_FIRST.matcher(heading.withoutEmptyCells().at(0));
       boolean title = header.filter(top -> heading.line < top.line).isPresent();
-      if (!title && first.matches() && Spelling.unsigned(first.group(1)) == entries.size()) {
+      boolean mayBeEntry =
+          heading.columnsOf(COUNT_LABEL).isEmpty()
+              && heading.columnsOf(ONLY_NUMBER).stream()
+                  .map(column -> heading.at(column).replaceFirst("\\.0+$", ""))
+                  .anyMatch(number -> Spelling.unsigned(number) < entries.size() + headings.size());
+      if (title && mayBeEntry) {
+        throw heading.refusal(doubt);
+      } else if (!title && first.matches() && Spelling.unsigned(first.group(1)) == entries.size()) {
         throw heading.refusal(doubt);
       }
     }

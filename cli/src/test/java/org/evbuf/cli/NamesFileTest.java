@@ -89,6 +89,7 @@ class NamesFileTest {
         "0,'ecal'/1,'hcal' > line 1 has a stray",
         "id name crate/0 ecal 12 > line 1 heads a third column",
         "id,name/0,ecal, barrel > line 2 must have",
+        "2,ecal/3,hcal/id,name/0,muon/1,tracker > line 1 may be a title",
         "0,7,ecal/1,7,hcal > line 1 must have"
       })
   void whatCouldBeMisreadIsRefusedWithItsCause(String lines, String cause) {
