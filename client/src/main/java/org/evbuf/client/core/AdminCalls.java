@@ -238,7 +238,8 @@ final class AdminCalls implements Admin {
     return askController(SingleCall.query(new Request.TryCommit(), answerByMs, reply -> reply))
         .handle((done, failure) -> failure == null)
         .thenCombine(
-            absences.requireGone(known, request.nodes(), shareOf(deadlineMs)),
+            absences.requireGone(
+                known, request.nodes(), shareOf((context.nowMs() + deadlineMs) / 2)),
             (answers, gone) -> answers)
         .thenCompose(
             answers ->
