@@ -21,7 +21,9 @@ The same rule also lost fragments. With under a tenth of the groups stopped the 
 | Tell the controller itself | It was built. In an outage every readout then looked for the controller, whose replicas announce nothing, and `OwnerWatchScenarioTest` caught the polling |
 | Go by the refusals in the summary | They lack a writer's resends, and have no event, so one stopped group would keep every block from closing |
 
-**Cost.** A close comes up to 15 s later after a slow or refused put, even if its readout has dropped it. A client with puts under way looks at them once a second. A gateway of 0.17.0 doesn't report its writers' resends to a stopped group, so upgrade gateways before `finalize`.
+**Cost.** A close comes up to 15 s later after a slow or refused put, even if its readout has dropped it. A client with puts under way looks at them once a second. A gateway of 0.17.0 doesn't report its writers' resends to a stopped group, nor a Java client of 0.17.0 a put before its deadline, so upgrade both before `finalize`.
+
+**Two losses that this fix brought,** both found by its tester, a model, and mended. A writer offers only the newest fragment that it holds for a stopped group, which may lie past the ending, so 60 to 97 of 300 were shut out. An offer that is turned away now holds all of its run's endings. And a client told only of its 16 highest runs, where it now tells of all.
 
 **A find on the way.** The first scenario failed with the fix in place, because the simulator's links wrote calls and replies at the lowest level, though they named the highest.
 

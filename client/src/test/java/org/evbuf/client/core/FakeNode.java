@@ -179,7 +179,7 @@ public final class FakeNode {
 
     @Override
     public <T> void send(Codec<T> codec, T message) {
-      unflushed.add(codec.encode(message));
+      unflushed.add(codec.at(level()).encode(message));
     }
 
     @Override

@@ -5,10 +5,12 @@ import static org.evbuf.simulator.Scenario.RUN;
 import static org.evbuf.simulator.Scenario.bytes;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.evbuf.client.Claim;
+import org.evbuf.client.EvbufClient;
 import org.evbuf.protocol.Answer;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Ending;
@@ -186,6 +188,50 @@ public class EndingScenarioTest {
     assertThat(end(Ending.ofRun(1_000_000, WAIT))).isEqualTo(Answer.UNKNOWN);
     scenario.pass(30_000);
     assertThat(record().state()).isEqualTo(RunRecord.State.CLOSING);
+  }
+
+  /** A writer offers only its newest fragment, and a patient put is never answered. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itWaitsForAReadoutThatAStoppedGroupHoldsUpThoughTheSignalIsDown(boolean offers) {
+    long event = eventAwayFromTheController(RunSettings.of(2).withMaxStoppedPercent(100));
+    EvbufClient patient = scenario.simulation.newClient(Role.READOUT, 120_000).unchecked();
+    scenario.await(patient.prepare(RUN));
+    List<SimNode> dead = stopTheGroupOf(event);
+    List<Answer> answers = new ArrayList<>();
+    Runnable offer =
+        () ->
+            patient
+                .relay()
+                .offer("w", RUN, event, 0, bytes("late"), result -> answers.add(result.answer()));
+    if (offers) {
+      offer.run();
+    } else {
+      patient
+          .relay()
+          .put("w", RUN, event, 0, bytes("late"), result -> answers.add(result.answer()));
+    }
+    long newest =
+        LongStream.range(event + 1, event + 100)
+            .filter(later -> scenario.groupOf(later) == scenario.groupOf(event))
+            .findFirst()
+            .orElseThrow();
+    assertThat(end(Ending.ofRun(event, WAIT))).isEqualTo(Answer.UNKNOWN);
+    for (int second = 0; second < 40; second++) {
+      if (offers) {
+        patient.relay().offer("w", RUN, newest, 0, bytes("later"), result -> {});
+      }
+      scenario.pass(1_000);
+    }
+    assertThat(record().state()).isEqualTo(RunRecord.State.OPEN);
+    assertThat(scenario.cluster.reports()).flatMap(node -> node.flow().heldEndings()).contains(RUN);
+
+    dead.forEach(SimNode::start);
+    scenario.pass(8_000);
+    offer.run();
+    scenario.pass(30_000);
+    assertThat(answers).last().isEqualTo(Answer.SAVED);
+    assertThat(record().state()).isEqualTo(RunRecord.State.CLOSED);
   }
 
   /** Returns the first event that found no room. */

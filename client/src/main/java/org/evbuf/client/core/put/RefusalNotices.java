@@ -20,6 +20,9 @@ import org.evbuf.protocol.Request;
  * controller, and readouts in trouble don't all look for one.
  */
 final class RefusalNotices {
+  /** More than can be open. */
+  private static final int MAX_HELD_RUNS = 4096;
+
   private final ClientContext context;
   private final Router router;
   private final Runnable onUntold;
@@ -28,8 +31,14 @@ final class RefusalNotices {
   private final NavigableMap<Long, RefusalCounts> untold = new TreeMap<>();
   private final NavigableMap<Long, Long> lowestHeld = new TreeMap<>();
 
+  /**
+   * Nodes take turns, as any may be cut off from the controller. Clients begin at different ones.
+   */
+  private long turn;
+
   /** {@code onUntold} runs on the loop when a notice has found no node. */
-  RefusalNotices(ClientContext context, Router router, Runnable onUntold) {
+  RefusalNotices(ClientContext context, Router router, long client, Runnable onUntold) {
+    turn = client;
     this.context = context;
     this.router = router;
     this.onUntold = onUntold;
@@ -37,20 +46,20 @@ final class RefusalNotices {
 
   /** Any thread may call it. Returns whether nothing was waiting. */
   synchronized boolean add(long run, RefusalCounts counts) {
-    return merge(untold, run, counts, RefusalCounts::plus);
+    return merge(untold, run, counts, RefusalCounts::plus, RefusalReport.MAX_RUNS);
   }
 
   /** Likewise. */
   synchronized boolean hold(long run, long event) {
-    return merge(lowestHeld, run, event, HeldPut::lower);
+    return merge(lowestHeld, run, event, HeldPut::lower, MAX_HELD_RUNS);
   }
 
-  /** A notice has the highest runs. */
+  /** The highest runs stay. */
   private static <T> boolean merge(
-      NavigableMap<Long, T> byRun, long run, T more, BinaryOperator<T> sum) {
+      NavigableMap<Long, T> byRun, long run, T more, BinaryOperator<T> sum, int mostRuns) {
     boolean first = byRun.isEmpty();
     byRun.merge(run, more, sum);
-    if (byRun.size() > RefusalReport.MAX_RUNS) {
+    if (byRun.size() > mostRuns) {
       byRun.pollFirstEntry();
     }
     return first;
@@ -60,7 +69,7 @@ final class RefusalNotices {
     if ((untold.isEmpty() && lowestHeld.isEmpty()) || context.disconnected) {
       return;
     }
-    Optional<NodeConnection> node = router.linkedNode();
+    Optional<NodeConnection> node = router.linkedNode(turn++);
     if (node.isEmpty()) {
       onUntold.run();
       return;
@@ -69,13 +78,16 @@ final class RefusalNotices {
     for (Map.Entry<Long, RefusalCounts> run : untold.entrySet()) {
       runs.add(new RefusalReport.OfRun(run.getKey(), run.getValue()));
     }
-    List<HeldPut> held =
-        lowestHeld.entrySet().stream()
-            .map(run -> new HeldPut(run.getKey(), run.getValue()))
-            .toList();
     untold.clear();
-    lowestHeld.clear();
-    // Never again to another node: one that was only paused would count it too.
-    node.get().tell(new Request.NoteRefusals(runs, held));
+    do {
+      List<HeldPut> held = new ArrayList<>();
+      while (!lowestHeld.isEmpty() && held.size() < RefusalReport.MAX_RUNS) {
+        Map.Entry<Long, Long> highest = lowestHeld.pollLastEntry();
+        held.add(new HeldPut(highest.getKey(), highest.getValue()));
+      }
+      // Never again to another node: one that was only paused would count it too.
+      node.get().tell(new Request.NoteRefusals(runs, held));
+      runs = List.of();
+    } while (!lowestHeld.isEmpty());
   }
 }

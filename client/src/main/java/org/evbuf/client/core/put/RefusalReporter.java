@@ -75,7 +75,7 @@ public final class RefusalReporter {
     this.router = router;
     this.client = client;
     timer = new CoalescingTimer(context.loop, this::sendIfDue);
-    notices = new RefusalNotices(context, router, this::noticeSoon);
+    notices = new RefusalNotices(context, router, client, this::noticeSoon);
     noticeTimer = new CoalescingTimer(context.loop, notices::send);
     slowTimer = new CoalescingTimer(context.loop, this::noticeSlowPuts);
   }
@@ -107,10 +107,12 @@ public final class RefusalReporter {
   /** Any thread may call it. An offer that is turned away is not counted, as it will come again. */
   void onResult(PendingPut put, PutResult result) {
     Answer answer = result.answer();
+    boolean turnedAway = put.offered && result.outage() != null;
     if (answer == Answer.FULL || answer == Answer.NO_MAJORITY || answer == Answer.UNKNOWN) {
-      hold(put.run, put.event);
+      // A writer offers only the newest of what it holds for a group without an owner.
+      hold(put.run, turnedAway ? 0 : put.event);
     }
-    if (!put.offered || result.outage() == null) {
+    if (!turnedAway) {
       count(put.run, result);
     }
   }

@@ -8,12 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.evbuf.client.EvbufClient;
 import org.evbuf.client.EvbufException;
 import org.evbuf.client.PutResult;
 import org.evbuf.client.core.FakeCluster;
 import org.evbuf.client.core.FakeNode;
 import org.evbuf.protocol.Answer;
+import org.evbuf.protocol.HeldPut;
 import org.evbuf.protocol.Limits;
 import org.evbuf.protocol.Reply;
 import org.evbuf.protocol.Request;
@@ -43,6 +45,21 @@ class PutRefusalTest extends PutFixture {
       scriptPuts(new Reply.InDoubt(), reply);
       assertThat(loop.await(put()).answer()).isEqualTo(Answer.UNKNOWN);
     }
+  }
+
+  @Test
+  void heldPutsOfMoreRunsThanOneNoticeTakesAreAllTold() {
+    List<Long> runs = LongStream.range(100, 140).boxed().toList();
+    runs.forEach(cluster::open);
+    cluster.nodes.forEach(
+        node ->
+            node.script = request -> request instanceof Request.Put ? answers(Answer.FULL) : null);
+    runs.stream().map(run -> client.put(run, 5, 0, new byte[1])).toList().forEach(loop::await);
+    loop.pass(2_000);
+
+    assertThat(cluster.received(Request.NoteRefusals.class))
+        .flatMap(Request.NoteRefusals::held)
+        .containsAll(runs.stream().map(run -> new HeldPut(run, 5)).toList());
   }
 
   @Test

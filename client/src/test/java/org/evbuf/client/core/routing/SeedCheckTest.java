@@ -33,6 +33,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 0 to 2 are the seeds, and nodes 3 and 4 miss the forming anew. */
 class SeedCheckTest {
@@ -338,10 +339,20 @@ class SeedCheckTest {
 
   @Test
   void seedsThatWereSilentAreStillHeardOnceFormedAnew() {
+    assertHeardOnceFormedAnewAfter(2_200);
+  }
+
+  @Test
+  @ExpectedToFail("journal/bugs/long-silent-seeds-get-too-short-a-wait.md")
+  void soAreThoseThatWereSilentForLonger() {
+    assertHeardOnceFormedAnewAfter(4_000);
+  }
+
+  private void assertHeardOnceFormedAnewAfter(int silentMs) {
     EvbufClient client = pausedReadout(3);
     cluster.nodes.subList(0, 3).forEach(FakeNode::freeze);
     timePut(client);
-    cluster.loop.pass(2_200);
+    cluster.loop.pass(silentMs);
     formAnew(Links.MUTE);
     cluster.nodes.forEach(FakeNode::thaw);
 

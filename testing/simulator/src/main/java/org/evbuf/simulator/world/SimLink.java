@@ -99,7 +99,7 @@ final class SimLink implements Link {
     byte[] frame =
         message instanceof Packet packet
             ? Packet.CODEC.encode(network.distorted(packet))
-            : codec.encode(message);
+            : codec.at(level()).encode(message);
     if (frame.length > Limits.MAX_FRAME_BYTES) {
       throw new Violation(
           Violation.Rule.INTERNAL, "%s sent %d bytes as a frame", host, frame.length);
