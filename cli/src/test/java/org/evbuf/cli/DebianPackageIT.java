@@ -140,6 +140,43 @@ class DebianPackageIT {
     assertThat(machine.releases()).hasSize(3 + 2);
   }
 
+  @Test
+  void aReleaseStaysWhileAContainerHasItMounted() throws Exception {
+    machine.install("evbuf.deb");
+    String first = machine.linked();
+    machine.start("exec unshare -m sh -ec 'mount --bind /opt/evbuf /mnt; exec tail -f /dev/null'");
+    machine.awaitThat("pgrep -x tail");
+
+    machine.run("dpkg --purge evbuf");
+
+    assertThat(machine.releases()).containsExactly(first);
+  }
+
+  @Test
+  void aRemovalOnAFullDiskForgetsNoJavaProgram() throws Exception {
+    machine.run("mount -t tmpfs -o size=200M opt /opt");
+    machine.install("evbuf.deb");
+    Shell.Job readout = startWaitingReadout();
+
+    machine.run("cat /dev/zero >/opt/filler || true; ! dpkg --remove evbuf");
+    machine.run("rm /opt/filler; dpkg --remove evbuf");
+
+    finish(readout);
+  }
+
+  @Test
+  void aBackupThatIsNamedLikeACopyOf017Stays() throws Exception {
+    machine.repackAs017();
+    machine.install("old.deb");
+    machine.run("cp -a /opt/evbuf/. /opt/evbuf-deb.backup; cp -a /opt/evbuf/. /mnt/expected");
+
+    machine.install("evbuf.deb");
+    machine.install("evbuf.deb");
+    machine.run("dpkg --purge evbuf");
+
+    machine.run("diff -r /mnt/expected /opt/evbuf-deb.backup/");
+  }
+
   /** Only a file of arguments names the library, and that by a link of the site's. */
   private Shell.Job startWaitingReadout() throws Exception {
     Files.writeString(
