@@ -39,7 +39,7 @@ public final class Marking {
     ArchiveFolder.checkName(folder);
     real = Volumes.realPath(folder);
     volumes = new Volumes(real, mountTable);
-    predecessors = new Predecessors(real, volumes.mounts(), beneath);
+    predecessors = new Predecessors(folder.toAbsolutePath(), real, volumes.mounts(), beneath);
   }
 
   /** Marks it wherever it is, for data that nobody would miss. */
@@ -124,7 +124,7 @@ public final class Marking {
     MountInfo mounted = volumes.mounts();
     Optional<FolderRegister> above = registerAbove();
     boolean isPart = Volumes.archiveAbove(real).isPresent();
-    if (above.isEmpty() || !(isPart || above.get().volumeAt(real).isPresent())) {
+    if (above.isEmpty() || !(isPart || isAVolumeIn(above.get(), mounted))) {
       VolumeMarker.makeIn(real, mounted);
     } else if (isPart && isOnTheDiskOf(above.get().top(), mounted)) {
       // With a marker, it would be missed once it has been deleted.
@@ -135,6 +135,12 @@ public final class Marking {
       above.get().addVolume(real, VolumeMarker.makeIn(real, mounted).id());
     }
     return described(true);
+  }
+
+  /** Under any name, since a link or a mover can lead there. */
+  private boolean isAVolumeIn(FolderRegister above, MountInfo mounted) throws IOException {
+    return above.volumeAt(real).isPresent()
+        || !mounted.volumeOf(real).equals(mounted.volumeOf(above.top()));
   }
 
   /** A file server may have another disk there, and not show it. */

@@ -1,6 +1,7 @@
 package org.evbuf.archive;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,7 @@ import org.slf4j.LoggerFactory;
  * The folders that had an archive's path before the one that is there now. With its marker, such a
  * folder would pass for the archive whenever it showed again. Their files are left alone.
  */
-record Predecessors(Path real, MountInfo mounted, Beneath beneath) {
+record Predecessors(Path given, Path real, MountInfo mounted, Beneath beneath) {
   private static final Logger LOG = LoggerFactory.getLogger(Predecessors.class);
 
   /** Takes one mount after another away, from its own namespace only. */
@@ -62,8 +63,31 @@ record Predecessors(Path real, MountInfo mounted, Beneath beneath) {
   }
 
   boolean unmarkBeneath(String sparedId) throws IOException {
-    List<Path> points = mounted.pointsAbove(real);
-    return points.isEmpty() || beneath.unmark(real.resolve(VolumeMarker.FILE), sparedId, points);
+    boolean looked = unmark(real, real, sparedId);
+    // A link goes with the volume that holds it, and the given path then leads elsewhere.
+    for (Path holder : linkHolders(given)) {
+      looked &= unmark(given, holder, sparedId);
+    }
+    return looked;
+  }
+
+  /** Wherever a path leads once the volumes of a real folder on its way have gone. */
+  private boolean unmark(Path path, Path onTheWay, String sparedId) throws IOException {
+    List<Path> points = mounted.pointsAbove(onTheWay);
+    return points.isEmpty() || beneath.unmark(path.resolve(VolumeMarker.FILE), sparedId, points);
+  }
+
+  /** The real folders that have the links which an absolute path follows. */
+  private static List<Path> linkHolders(Path path) throws IOException {
+    List<Path> holders = new ArrayList<>();
+    for (Path at = path; at != null; at = at.getParent()) {
+      if (Files.isSymbolicLink(at)) {
+        Path holder = at.resolveSibling("").toRealPath();
+        holders.add(holder);
+        holders.addAll(linkHolders(holder.resolve(Files.readSymbolicLink(at))));
+      }
+    }
+    return holders;
   }
 
   /** It takes root. */

@@ -186,7 +186,7 @@ public final class Volumes {
         // Or the folder beneath would pass once this has gone.
         note(() -> register.addVolume(folder, ""));
         throw unmarked(folder);
-      } else if (isPart && !register.isPlain(folder)) {
+      } else if ((isPart || writes) && !register.isPlain(folder)) {
         admit(register, folder);
       }
       return new Place(folder, above.top, above.marker);

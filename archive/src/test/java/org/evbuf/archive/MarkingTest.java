@@ -161,6 +161,23 @@ class MarkingTest {
     assertThat(file).exists();
   }
 
+  @Test
+  void alsoIfTheNewFolderIsReachedByALink() throws Exception {
+    assumeTrue(inOwnMounts("true") == 0, "this user may mount");
+    new Marking(kept).forATrial();
+    String script =
+        """
+        mount -t tmpfs volume "$1"
+        mount --bind "$1" "$1"
+        mkdir "$1/kept-2027"
+        ln -s kept-2027 "$1/kept"
+        for twice in 1 2; do "$2" -cp "$3" org.evbuf.archive.MarkingTest "$1" "$1/kept"; done
+        test -e "$1/kept/.evbuf-archive/marker"
+        """;
+    assertThat(inOwnMounts(script)).isZero();
+    assertThatThrownBy(() -> new ArchiveFolder(kept)).hasMessageContaining("not mounted");
+  }
+
   private int inOwnMounts(String script) throws IOException, InterruptedException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classes = System.getProperty("java.class.path");

@@ -278,6 +278,32 @@ class VolumesTest {
   }
 
   @Test
+  void aLinkedVolumeInsideTheArchiveIsMissedBeforeItsFirstUse() throws IOException {
+    Path disk = kept.resolve("disk2");
+    mounts.mount(disk, "/ xfs /dev/sdc");
+    Files.createDirectories(muons.getParent());
+    mark(Files.createSymbolicLink(muons, disk));
+    mounts.unmount(disk);
+    assertThatThrownBy(() -> storeIn(start(kept))).hasMessageContaining("is not mounted");
+    assertThat(disk).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsAnArchiveFurtherDown(boolean isMarkedFirst) throws IOException {
+    Path tape = top.resolve("tape");
+    Path lower = tape.resolve("a");
+    mounts.mount(lower, "/ xfs /dev/sdc");
+    mark(isMarkedFirst ? lower : tape);
+    mark(isMarkedFirst ? tape : lower);
+    mounts.unmount(lower);
+    Path file = lower.resolve("run-7/muons/0.h5");
+    assertThatThrownBy(() -> start(tape).add(file, draft -> draft.write(1)))
+        .hasMessageContaining("mounted");
+    assertThat(lower).isEmptyDirectory();
+  }
+
+  @Test
   void aManifestStaysWhileTheFolderBeneathAStreamIsBoundInItsPlace() throws IOException {
     mounts.mount(muons, "/muons xfs /dev/sdc");
     mark(muons);
