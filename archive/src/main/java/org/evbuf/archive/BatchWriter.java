@@ -308,8 +308,7 @@ final class BatchWriter implements AutoCloseable {
       } else if (!event.damage().exists()) {
         deletes.add(delete(event));
       } else if (givesUpDamaged) {
-        reportDamage(event, "they are given up");
-        deletes.add(delete(event));
+        track(giveUp(event));
       } else {
         reportDamage(event, "the event stays in the buffer, as the error may pass");
         event.damage().onRestStored().run();
@@ -317,6 +316,27 @@ final class BatchWriter implements AutoCloseable {
       }
     }
     return deletes;
+  }
+
+  /** A fragment may have been mended since the search, and would then be in no file. */
+  private CompletableFuture<Void> giveUp(Event event) {
+    return event
+        .damage()
+        .recheck()
+        .get()
+        .exceptionally(failure -> false)
+        .thenCompose(
+            stillDamaged -> {
+              if (!stillDamaged) {
+                reportDamage(
+                    event, "the event stays in the buffer, as a second read did not confirm that");
+                return all(List.of(event.claim().release()));
+              }
+              reportDamage(event, "they are given up");
+              List<CompletableFuture<Outcome>> deletes = List.of(delete(event));
+              return all(deletes)
+                  .thenRun(() -> reportRepeats(Batch.Key.ofDamaged(event.grant()), deletes));
+            });
   }
 
   private static void reportDamage(Event event, String fate) {

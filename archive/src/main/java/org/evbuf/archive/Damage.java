@@ -1,6 +1,8 @@
 package org.evbuf.archive;
 
 import java.util.BitSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.evbuf.protocol.Grant;
 import org.evbuf.protocol.Selection;
@@ -9,9 +11,12 @@ import org.evbuf.protocol.Selection;
  * The fragments of a claimed event of which no copy can be read.
  *
  * @param onRestStored hears that the others are in a file, while the event stays in the buffer
+ * @param recheck reads them again, and tells whether each still gets {@code DAMAGED}
  */
-record Damage(BitSet subdetectors, Runnable onRestStored) {
-  static final Damage NONE = new Damage(new BitSet(), () -> {});
+record Damage(
+    BitSet subdetectors, Runnable onRestStored, Supplier<CompletableFuture<Boolean>> recheck) {
+  static final Damage NONE =
+      new Damage(new BitSet(), () -> {}, () -> CompletableFuture.completedFuture(true));
 
   boolean exists() {
     return !subdetectors.isEmpty();

@@ -55,23 +55,36 @@ final class DamageFinder {
       last = last.thenCompose(unused -> tryToRead(claim, subdetector, found));
     }
     start.complete(null);
-    return last.thenApply(unused -> new Damage(found, () -> remember(key)));
+    return last.thenApply(
+        unused -> new Damage(found, () -> remember(key), () -> recheck(claim, found)));
+  }
+
+  /** All at once, so that no answer grows old while the others take their deadlines. */
+  private CompletableFuture<Boolean> recheck(Claim claim, BitSet damaged) {
+    return damaged.stream()
+        .mapToObj(subdetector -> isDamaged(claim, subdetector))
+        .reduce(
+            CompletableFuture.completedFuture(true),
+            (a, b) -> a.thenCombine(b, Boolean::logicalAnd));
   }
 
   private CompletableFuture<Void> tryToRead(Claim claim, int subdetector, BitSet found) {
+    return isDamaged(claim, subdetector).thenAccept(damaged -> found.set(subdetector, damaged));
+  }
+
+  private CompletableFuture<Boolean> isDamaged(Claim claim, int subdetector) {
     Selection alone = Selection.of(subdetector);
     return pacer
         .inTurn(() -> client.readPage(claim.run(), claim.event(), claim.token(), alone, 0))
-        .<Void>thenApply(page -> null)
+        .thenApply(page -> false)
         .exceptionallyCompose(
             failure -> {
               if (!showsDamage(failure)) {
                 return CompletableFuture.failedFuture(failure);
               }
-              found.set(subdetector);
               // The client renews a claim for ten minutes, and a search may take longer.
               var unused = claim.renew();
-              return CompletableFuture.completedFuture(null);
+              return CompletableFuture.completedFuture(true);
             });
   }
 

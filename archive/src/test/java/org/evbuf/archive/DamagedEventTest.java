@@ -56,6 +56,7 @@ class DamagedEventTest {
   private final ExecutorService thread = Executors.newSingleThreadExecutor();
   private final AtomicInteger failedWholeReads = new AtomicInteger();
   private volatile BitSet unreadable = BitSet.valueOf(new byte[] {(byte) 0b1000_1001});
+  private volatile Runnable onRestRead = () -> {};
   private LocalCluster cluster;
   private EvbufClient client;
   private Path out;
@@ -110,6 +111,17 @@ class DamagedEventTest {
     assertThat(H5py.run(out, ROWS)).containsExactly(REST, STATES);
   }
 
+  @Test
+  void aFragmentThatIsMendedAfterTheSearchIsNotGivenUp() throws Exception {
+    keepEvent(VALUE_BYTES);
+    onRestRead = () -> unreadable.clear(3);
+
+    archiveUntil(options().givingUpDamaged(), archiver -> ledger().held() == 0);
+
+    // Each file has a row of states, but the event is listed only once.
+    assertThat(H5py.run(out, ROWS)).hasSize(3).contains(STATES, "3 0 0 0 0 0 0 3");
+  }
+
   private ArchiveOptions options() {
     return ArchiveOptions.of(out).withFileMs(50);
   }
@@ -158,6 +170,9 @@ class DamagedEventTest {
     boolean fails =
         IntStream.range(0, SUBDETECTORS).filter(selection::includes).anyMatch(unreadable::get);
     failedWholeReads.addAndGet(fails && selection.all() ? 1 : 0);
+    if (!fails && selection.includes(1) && selection.includes(2)) {
+      onRestRead.run();
+    }
     return fails;
   }
 }
