@@ -9,11 +9,11 @@ These changed between `9de33592` and `a0c91769`. The runs on a real clock shared
 
 | Test | What had changed | Verdict | Now |
 |---|---|---|---|
-| `OverloadScenarioTest`, whole events | 97% became 88%, and then 80% for three shapes, each time after a failure | **The old test was right,** and the nodes miss it. Of five seeds of nine shapes, 30 runs are at or below 97%, and the worst is at 85.3% | `savesOver97PercentInWholeEvents` is [expected to fail](../bugs/onset-of-an-overload-splits-events.md). The slow farm's floor is 97% again, as 16 seeds gave 99.8% or more. The other floors stay: two shapes fell to 88% or less in a seed, and large events were under 97% in 3 of 16 |
+| `OverloadScenarioTest`, whole events | 97% became 88%, and then 80% for three shapes, each time after a failure | **The old test was right,** and the nodes miss it. Of five seeds of nine shapes, 30 runs are at or below 97%, and the worst is at 85.3%. After the last change to the brakes, at `8830c293`, it was 33 runs and 87.8% | `savesOver97PercentInWholeEvents` is [expected to fail](../bugs/onset-of-an-overload-splits-events.md). The slow farm's floor is 97% again, as 16 seeds gave 99.8% or more. The other floors stay: two shapes fell to 88% or less in a seed, and large events were under 97% in 3 of 16 |
 | The same, and `FlowRules`: doubt | None became under 1% | **The old test was right.** 13 of those 45 runs had some, up to 0.30% | `leavesNoPutInDoubt` already demands none, and is expected to fail |
 | `RecoveryIT`, the rolling restart | Calls had a deadline of 150 s, so nothing was shed and no claim was too slow | **The old test was right** | Its deadline is 5 s again, and it keeps the later demand that puts are saved while the node is down. It passed 9 times of 9 |
 | `LiveStagesTest`, a held run | It passed over any summary with an overload | **An excuse,** which hid a passing false report of one | The first summary counts again. It passed 60 times of 60. Syncs of 360 ms [once made the report true](frozen-tests.md#advice-to-add-nodes), which was not tried again |
-| `Shell` | It repeated a command that had been held up, and lately a container's whole script | **An excuse,** which hid a command that holds itself up | Gone. None of 461 commands was held up, and `UnitsIT` passes. What held two up in 0.17.0 is still unknown |
+| `Shell` | It repeated a command that had been held up, and lately a container's whole script | **An excuse,** which hid a command that holds itself up | Gone. None of 461 commands was held up, and `UnitsIT`, `DroppedPutsIT` and `MainJobIT` passed once each. What held two up in 0.17.0 is still unknown |
 | `MajorityRule` | A group without a log counts as salvaged | **Right.** It must also await an heir, which only a salvage brings about. No disk may then give up its copy | Unchanged |
 | `HeadStartRule` | After a wrong clock, a wait across a change of owner has no bound | **Right.** Waits now count outages, [by the date](../decisions/log-time.md#outages-in-an-events-turn), which a new owner can't check. Head starts are still checked there, and all else within a term. Any node's wrong clock counts, which is wider than the need | Unchanged |
 | `TwoHistoriesScenarioTest`, a drop without a warning | One of four sequels accepts it | **Right.** The old form was expected to fail, so no passing check went. The event has long finished, and all four must still dump the put with its value | Unchanged |
@@ -28,7 +28,7 @@ These changed between `9de33592` and `a0c91769`. The runs on a real clock shared
 
 ## What changed since
 
-From `a0c91769` to `873935b2`. Changes of an API or of set-up alone are left out.
+From `a0c91769` to `794a7a6d`. Changes of an API or of set-up alone are left out.
 
 | Test | What changed | Verdict |
 |---|---|---|
@@ -55,6 +55,8 @@ From `a0c91769` to `873935b2`. Changes of an API or of set-up alone are left out
 | `DrainBesideStuckRuns` | Beside a tiny index, results are up to a quarter as large | **Weaker, with [an open bug](../bugs/stuck-runs-can-owe-a-whole-reserve.md).** The old load found a true stall, and is now kept from it. A scenario that is expected to fail shows it. Undo this with that bug's fix: until then it fails seeds by chance |
 | `RoomGrantScenarioTest`, a slow readout | Its minute without blame became an expected failure of three minutes | **Weaker, with [an open bug](../bugs/slow-readout-is-blamed-once.md)** that 0.17.0 had too. The minute passed only in some phases. Two new floors hold in all |
 | `Nonsense` | It makes units of the highest level, not the first | Needed for the new fields. Only the fuzzer's own changes now reach the older forms |
+| `SeedCheckTest`, silent seeds | A longer silence is a new case, which is expected to fail | As strict: the old case keeps its 2.2 s |
+| `SimLink`, `FakeNode` | They encode at their link's level, and `SimLink` reports a long frame's progress | Closer to a real link |
 | `EndingTest`, `NamesFileTest` | Expected failures must pass | Stricter |
 | The monitor's tests, `TutorialIT`, `CommandsTest`, and the scenarios of restarts, shares, stand-ins, young groups and lost payloads | See below | The first reader's verdicts hold |
 
