@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -137,6 +138,17 @@ class MarkingTest {
             second -> assertThat(second).contains("run-8 has no marker"));
     Files.delete(file);
     assertThat(mounts.volumes(kept).require(file.getParent()).top()).isEqualTo(kept);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/marking-shuts-the-archiver-out.md",
+      withExceptions = AssertionError.class)
+  void anotherUserCanReachAFolderWhoseParentMarkingHasMade() throws IOException {
+    mounts.mount(point, DISK);
+    Path parent = point.resolve("halden");
+    mounts.marking(parent.resolve("kept")).on(point, "");
+    assertThat(Files.getPosixFilePermissions(parent)).contains(PosixFilePermission.OTHERS_EXECUTE);
   }
 
   /** Takes a mount point, and the folder to mark on it. */
