@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** On a link that was congested, a second in which nothing arrives keeps the former measure. Keeping it on any link had stalled ones compared by stale rates, which `SickNodeScenarioTest` caught.
 
-One seed of the sixteen still has a needless handover, whose cause was not traced.
+One seed of the sixteen [still has a needless handover](needless-handover-among-slow-nodes.md).
 
 **Tests.** `LinkMeterTest`, and that scenario.

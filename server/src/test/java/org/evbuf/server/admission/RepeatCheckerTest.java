@@ -33,6 +33,9 @@ class RepeatCheckerTest {
 
   private static final int LAST = EVENTS - 1;
 
+  /** Still in memory. */
+  private static final int NEWEST = EVENTS + 14;
+
   private final LoneNode node =
       LoneNode.formed(512 << 10, RunSettings.of(1).withRangeWidth(1 << 20));
   private final int group = node.put(0, 1, 0).group();
@@ -113,6 +116,21 @@ class RepeatCheckerTest {
     rot(LAST);
 
     assertThat(resendAllWhileTheDiskStalls(400).get(LAST)).isEqualTo(UNVERIFIED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/repeat-trusts-the-copy-in-memory.md",
+      withExceptions = AssertionError.class)
+  void aRepeatMendsTheDiskThoughTheCopyInMemoryIsIntact() {
+    rot(NEWEST);
+    node.call(put(NEWEST));
+    assertThat(codeOf(node.call(put(NEWEST)))).isEqualTo(SAVED);
+    for (int later = 1; later <= 15; later++) {
+      assertThat(codeOf(node.call(put(NEWEST + later)))).isEqualTo(SAVED);
+    }
+
+    assertThat(codeOf(node.call(put(NEWEST)))).as("once it has left memory").isEqualTo(SAVED);
   }
 
   private List<Byte> resendAllWhileTheDiskStalls(int stallMs) {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Of three nodes one is dead, and another stalls again and again. It can't measure its processor,
@@ -111,6 +112,23 @@ class StallingMemberScenarioTest {
     assertThat(timeline.nowMs() - startMs).isLessThan(10L * (stoppedMs + runsMs));
     scenario.pass(30_000);
     assertThat(scenario.electionsWon()).isEqualTo(elections);
+  }
+
+  /** An election is two round trips, so three runs leave one to spare. */
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/short-runs-slow-elections.md",
+      withExceptions = AssertionError.class)
+  void everyGroupHasAnOwnerWithinThreeShortRuns() {
+    stall(follower, 2600, 30);
+    owner.kill();
+    long startMs = timeline.nowMs();
+    scenario.passUntil(
+        () ->
+            spare.replicas().stream()
+                .allMatch(replica -> scenario.cluster.ownerOf(replica.group).isPresent()));
+
+    assertThat(timeline.nowMs() - startMs).isLessThanOrEqualTo(3 * (2600 + 30));
   }
 
   @Test
