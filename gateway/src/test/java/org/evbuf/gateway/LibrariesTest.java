@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.evbuf.client.Claim;
 import org.evbuf.client.ClaimOptions;
 import org.evbuf.client.Fragment;
@@ -34,6 +35,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The C++ and Python libraries, built and installed as a user would, against real clusters. */
@@ -60,23 +63,30 @@ class LibrariesTest {
     Libraries.cmake(CPP.resolve("examples"), "examples", "-DCMAKE_BUILD_TYPE=Release");
   }
 
-  @Test
-  void eachLibraryPassesItsOwnTestsOverTls() throws Exception {
+  static Stream<String> pythonTests() {
+    return Stream.of(PY.resolve("tests").toFile().list((any, name) -> name.startsWith("test_")));
+  }
+
+  @ParameterizedTest
+  @MethodSource("pythonTests")
+  void pythonPassesItsOwnTestsOverTls(String file) throws Exception {
+    assertThat(outputOverTls(PYTHON, "-m", "unittest", "discover", PY.resolve("tests"), file))
+        .containsPattern("Ran [1-9]");
+  }
+
+  @ParameterizedTest
+  @FieldSource("CPP_TESTS")
+  void cppPassesItsOwnTestsOverTls(String test) throws Exception {
+    assertThat(outputOverTls(Libraries.compile(test))).endsWith("passed\n");
+  }
+
+  private String outputOverTls(Object... command) throws Exception {
     Path other = folder.resolve("other");
     Credentials.generate(other, true, List.of());
     try (Site site = new Site(LocalCluster.startSecured(folder.resolve("cluster"), 3))) {
       Map<String, String> environment = environment(site, Role.OPERATOR);
       environment.put("EVBUF_OTHER_CA_FILE", other.resolve(Credentials.CA_FILE).toString());
-      Path tests = PY.resolve("tests");
-      String[] files = tests.toFile().list((any, name) -> name.startsWith("test_"));
-      assertThat(files).isNotEmpty();
-      for (String file : files) {
-        assertThat(Program.run(environment, PYTHON, "-m", "unittest", "discover", tests, file))
-            .containsPattern("Ran [1-9]");
-      }
-      for (String test : CPP_TESTS) {
-        assertThat(Program.run(environment, Libraries.compile(test))).endsWith("passed\n");
-      }
+      return Program.run(environment, command);
     }
   }
 
