@@ -189,6 +189,7 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [The users' terms]
 
 ### Speed and scale
 
+- [What the first fixes of 0.18.0 cost](measurements/cost-of-the-fixes-0.18.md): about 5% more CPU an event.
 - [The libraries' rates](measurements/library-rates.md): what the gateway's loop cost Python, and what won it back.
 - [The large run](measurements/the-large-run.md): rising rates on 60 and 360 nodes, beside a bare pipeline.
 - [What sets the longest puts](measurements/the-longest-puts.md): thirteen switches on separate machines, of which one gained.
