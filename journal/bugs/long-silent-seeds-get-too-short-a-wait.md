@@ -1,19 +1,17 @@
-# A former cluster can confirm a put if the client's seeds were long silent before they were formed anew
+# A former cluster could confirm a put if the client's seeds had been silent before they were formed anew
 
-Status: open
+Status: fixed
 
 Harm: wrong answer
 
-Meanwhile: Stop every node of the former cluster before you form the new one, or restart the clients.
+**Found by** the lead, a model, when one more random draw in the client made `SeedCheckTest.seedsThatWereSilentAreStillHeardOnceFormedAnew` fail. It was seen only against fake nodes. 0.17.0 has the same code.
 
-**Found by** the lead, a model, when one more random draw in the client made `SeedCheckTest.seedsThatWereSilentAreStillHeardOnceFormedAnew` fail. It was seen only against fake nodes.
+**How it showed.** All of a client's seeds were frozen, and then formed anew, while other nodes of the former cluster went on. The client's next put got `SAVED` from the former cluster, and not `WRONG_CLUSTER`.
 
-**How it shows.** All of a client's seeds are frozen for 4 s, and then formed anew, while other nodes of the former cluster go on. The seeds' handshakes take 300 ms. The client's next put gets `SAVED` from the former cluster, and not `WRONG_CLUSTER`. After a silence of 2.2 s it depends on the client's random numbers, so the older test passes by its seed.
+**Cause.** A seed that has missed a round is awaited for 250 ms, or while it shakes hands. After a longer handshake it had no time left to answer its ping, so a sweep that fell within that round trip ended the round without it.
 
-**Likely cause.** A seed that has missed a round gets only 250 ms, unless it is shaking hands. Once one of its handshakes has stalled, a later one no longer counts as that.
+**Fix.** A seed is awaited for 250 ms after it was last seen shaking hands. One that freezes just then holds calls up for that much longer.
 
-**A wrong guess.** The test was first taken for wrong, as forming anew while a round still held. Waiting that round out made it fail too.
+**Wrong guesses.** That the test formed anew while a round still held: waiting longer failed too. And that an earlier, stalled handshake was to blame: a change of that cured nothing. For some minutes the draw was also taken out again, which only moved the luck, and made two marginal scenarios fail instead: `LightLoadScenarioTest` by one put in doubt, and a case of `StallScenarioTest` by 2.5%.
 
-**Not tried.** A longer wait for such seeds, which would hold bursts up while they stay frozen.
-
-**Test.** `SeedCheckTest.soAreThoseThatWereSilentForLonger`, which is expected to fail.
+**Test.** `SeedCheckTest.soAreThoseThatWereSilentForLonger`, and the older case, which is unchanged.

@@ -31,14 +31,8 @@ final class RefusalNotices {
   private final NavigableMap<Long, RefusalCounts> untold = new TreeMap<>();
   private final NavigableMap<Long, Long> lowestHeld = new TreeMap<>();
 
-  /**
-   * Nodes take turns, as any may be cut off from the controller. Clients begin at different ones.
-   */
-  private long turn;
-
   /** {@code onUntold} runs on the loop when a notice has found no node. */
-  RefusalNotices(ClientContext context, Router router, long client, Runnable onUntold) {
-    turn = client;
+  RefusalNotices(ClientContext context, Router router, Runnable onUntold) {
     this.context = context;
     this.router = router;
     this.onUntold = onUntold;
@@ -69,7 +63,7 @@ final class RefusalNotices {
     if ((untold.isEmpty() && lowestHeld.isEmpty()) || context.disconnected) {
       return;
     }
-    Optional<NodeConnection> node = router.linkedNode(turn++);
+    Optional<NodeConnection> node = router.linkedNode();
     if (node.isEmpty()) {
       onUntold.run();
       return;

@@ -75,7 +75,7 @@ public final class RefusalReporter {
     this.router = router;
     this.client = client;
     timer = new CoalescingTimer(context.loop, this::sendIfDue);
-    notices = new RefusalNotices(context, router, client, this::noticeSoon);
+    notices = new RefusalNotices(context, router, this::noticeSoon);
     noticeTimer = new CoalescingTimer(context.loop, notices::send);
     slowTimer = new CoalescingTimer(context.loop, this::noticeSlowPuts);
   }

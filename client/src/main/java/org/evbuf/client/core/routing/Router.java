@@ -54,10 +54,10 @@ public final class Router {
     pacer.dialAhead();
   }
 
-  /** A node that is linked and seems to work, the first from this place on. It dials none. */
-  public Optional<NodeConnection> linkedNode(long from) {
+  /** Any node that is linked and seems to work, so that clients spread out. It dials none. */
+  public Optional<NodeConnection> linkedNode() {
     List<String> addresses = maps.mapIndex().addresses;
-    int first = Math.floorMod(from, Math.max(1, addresses.size()));
+    int first = context.random.nextInt(Math.max(1, addresses.size()));
     return IntStream.range(first, first + addresses.size())
         .mapToObj(place -> connections.at(addresses.get(place % addresses.size())))
         .filter(node -> node.linked() && node.usable() && !node.seemsFrozen())

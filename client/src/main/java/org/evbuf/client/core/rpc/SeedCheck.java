@@ -65,6 +65,9 @@ final class SeedCheck implements DeadlineTimer.Task {
   /** When each seed last let a round's wait run out. */
   private final Map<NodeConnection, Long> missedMs = new LinkedHashMap<>();
 
+  /** When each seed was last seen to be {@link NodeConnection#connecting}. */
+  private final Map<NodeConnection, Long> shakingHandsMs = new LinkedHashMap<>();
+
   private List<String> retiredAddresses = List.of();
   private Reply.@Nullable Refused denial;
   private boolean asking;
@@ -238,7 +241,13 @@ final class SeedCheck implements DeadlineTimer.Task {
   }
 
   private boolean mayYetAnswer(NodeConnection node) {
-    return awaited.containsKey(node) && (!late(node) || node.connecting());
+    return awaited.containsKey(node) && (!late(node) || justShookHands(node));
+  }
+
+  /** Its ping is read only after the handshake, so the answer takes a little longer. */
+  private boolean justShookHands(NodeConnection node) {
+    Long seenMs = shakingHandsMs.get(node);
+    return seenMs != null && context.deadlines.listenedMs() - seenMs < SHORT_WAIT_MS;
   }
 
   private boolean hasLeft(NodeConnection seed) {
@@ -254,6 +263,9 @@ final class SeedCheck implements DeadlineTimer.Task {
       endOrAskAll();
       return;
     }
+    awaited.keySet().stream()
+        .filter(NodeConnection::connecting)
+        .forEach(seed -> shakingHandsMs.put(seed, context.deadlines.listenedMs()));
     List<NodeConnection> seeds = connections.seeds();
     boolean open =
         Standing.most(seeds, seed -> seed.foreign() || hasLeft(seed) || mayYetAnswer(seed));

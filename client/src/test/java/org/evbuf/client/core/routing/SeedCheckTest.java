@@ -33,7 +33,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes 0 to 2 are the seeds, and nodes 3 and 4 miss the forming anew. */
 class SeedCheckTest {
@@ -342,10 +341,10 @@ class SeedCheckTest {
     assertHeardOnceFormedAnewAfter(2_200);
   }
 
-  @Test
-  @ExpectedToFail("journal/bugs/long-silent-seeds-get-too-short-a-wait.md")
-  void soAreThoseThatWereSilentForLonger() {
-    assertHeardOnceFormedAnewAfter(4_000);
+  @ParameterizedTest
+  @ValueSource(ints = {4_000, 4_003, 4_007, 4_011, 4_016, 4_021})
+  void soAreThoseThatWereSilentForLonger(int silentMs) {
+    assertHeardOnceFormedAnewAfter(silentMs);
   }
 
   private void assertHeardOnceFormedAnewAfter(int silentMs) {
