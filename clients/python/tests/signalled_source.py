@@ -69,6 +69,28 @@ class SourceTest(unittest.TestCase):
     def test_it_closes_after_an_interrupt(self) -> None:
         self.check_every_step(interrupt)
 
+    @unittest.expectedFailure  # journal/bugs/interrupted-next-loses-its-slot.md
+    def test_it_goes_on_after_an_interrupt_as_next_returns(self) -> None:
+        def trace(frame: FrameType, event: str, argument: object) -> None:
+            if frame.f_code.co_name == "_wake_taker":
+                raise KeyboardInterrupt
+
+        run = next(RUNS)
+        with Client.from_environment() as client:
+            client.open_run(run, 1)
+            client.put_many(run, [(event, 0, b"x") for event in range(2)])
+            with client.source(1, run=run, lease_ms=600_000) as source:
+                with self.assertRaises(KeyboardInterrupt):
+                    sys.settrace(trace)
+                    try:
+                        source.next()
+                    finally:
+                        sys.settrace(None)
+                claim = source.next(1000)
+            client.close_run(run)
+            client.discard_run(run)
+        self.assertIsNotNone(claim)
+
     def test_a_handler_may_close_it(self) -> None:
         self.check_every_step(Source.close)
 

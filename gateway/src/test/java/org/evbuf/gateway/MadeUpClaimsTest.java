@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A worker tells its loop of claims that no node has given. */
 @Tag("slow")
@@ -65,6 +66,15 @@ class MadeUpClaimsTest {
       assertThat(other.call("EV.HOLDS", 1, 1, token)).isEqualTo("+OK");
     }
     assertThat(faulty.ask("EV.NEXT")).startsWith("-FULL OVERLOADED");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "journal/bugs/stalled-readers-refuse-a-sources-holds.md",
+      withExceptions = AssertionError.class)
+  void othersRepliesDoNotRefuseThem() throws IOException {
+    gateway.memory.take(LIMIT_BYTES + MemoryBudget.RESERVE_BYTES / 2);
+    assertThat(faulty.call("EV.HOLDS", 1, 1, 1)).isEqualTo("+OK");
   }
 
   @Test
