@@ -33,6 +33,9 @@ a disk's *mark* is its sequence, and to *rest* is to quiesce. [The users' terms]
 
 ### Design
 
+- [What a client's word can do](decisions/a-clients-word.md): what a faulty client can make a node do.
+- [Seeing every flipped bit](decisions/checksums.md): a CRC beside the hash, and repeats that mend.
+- [A screen before the codec](decisions/screening-calls.md): roles and bounds before a call is decoded.
 - [Lost nodes, and zones that are out](decisions/absences.md): ending a wait by order, and maintenance without repair.
 - [Access control](decisions/access-control.md): the first design, a shared-key challenge inside optional TLS.
 - [A cheap message](decisions/cheap-messages.md): a generated codec, epoll, and how little else there was to gain.
