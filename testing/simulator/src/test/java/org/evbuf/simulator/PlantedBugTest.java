@@ -351,7 +351,7 @@ class PlantedBugTest {
         new Catcher(
             SurvivorsScenarioTest.class,
             "aSurvivorStaysUntilTheGroupHasAllItsVoters",
-            COPY_GIVEN_UP),
+            "no replica that answers has an intact copy"),
         new Patch(
             "cluster.MemberChange", END_OF_CONSTRUCTOR, "survivors = new java.util.ArrayList();"),
         // Otherwise the survivor itself would still set its copies aside.
