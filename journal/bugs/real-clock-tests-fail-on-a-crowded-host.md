@@ -15,6 +15,6 @@ Harm: test
 
 **What has changed.** The tests now have one budget for the machine, and the simulator runs apart from them. Claims no longer yield so early, and a node [sheds only while its own queue is full](../decisions/brakes-let-go.md). With all of that, these four passed at a load of about 50. Freezes of 1.5 and 3 s at a light load, made on purpose, lost no put before or after.
 
-**Also by chance.** Any change of timing draws the simulator's seeds and scenarios anew. `LightLoadScenarioTest` and a case of `StallScenarioTest` [failed for one random draw less](long-silent-seeds-get-too-short-a-wait.md), so the nodes meet those demands only in some phases.
+**Also by chance.** Any change of timing draws the simulator's seeds and scenarios anew. `LightLoadScenarioTest` and a case of `StallScenarioTest` [failed for one random draw less](long-silent-seeds-get-too-short-a-wait.md), so the nodes meet those demands only in some phases. So it is with `OverloadScenarioTest.ofWorkersRefusesNoPutWhileThereIsRoom`, which fails three seeds of nine. Stopping claims at a load of 600 ms cured those, but the oldest event then waited 4.2 s in two other cases, where 4 are allowed, so that was undone.
 
 **Test.** None: these pass on a machine that runs nothing else.
