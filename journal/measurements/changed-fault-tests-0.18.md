@@ -60,6 +60,15 @@ From `a0c91769` to `794a7a6d`. Changes of an API or of set-up alone are left out
 | `EndingTest`, `NamesFileTest` | Expected failures must pass | Stricter |
 | The monitor's tests, `TutorialIT`, `CommandsTest`, and the scenarios of restarts, shares, stand-ins, young groups and lost payloads | See below | The first reader's verdicts hold |
 
+## After that
+
+These followed a failed run of the simulator's tests.
+
+| Test | What changed, and why |
+|---|---|
+| `PlantedBugTest`, a survivor that is dropped too soon | The scenario must now fail by a `DAMAGED` read. Since `738dc6ac` that survivor keeps its copy outside the group, so it gives none up. Three other planted bugs still need that check |
+| `TrialTest` | It no longer searches up to 1,000 seeds for an install that is given up. Since the same commit none of the first 500 has one. `SlowTransferScenarioTest` now brings it about, but without random faults around it |
+
 ## The first reading
 
 It covers each test's difference from `a0c91769` to `9ede67be6`. Where it says so, the old form ran on `99e003de0`.

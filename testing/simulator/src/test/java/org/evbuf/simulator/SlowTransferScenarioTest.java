@@ -12,9 +12,11 @@ import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.RunSettings;
 import org.evbuf.server.peer.Packet;
 import org.evbuf.server.peer.PeerMessage;
+import org.evbuf.server.replica.Discarding;
 import org.evbuf.server.replica.EventReplica;
 import org.evbuf.server.replica.Replica;
 import org.evbuf.server.store.StoreSizes;
+import org.evbuf.server.support.CoverageMark;
 import org.evbuf.simulator.cluster.Layout;
 import org.evbuf.simulator.cluster.SimNode;
 import org.evbuf.simulator.world.Network;
@@ -95,6 +97,27 @@ class SlowTransferScenarioTest {
     awaitCopies();
 
     assertThat(pieces).noneMatch(piece -> piece.transfer() == spoiled && piece.last());
+  }
+
+  @Test
+  void aReplicaThatChangesDuringItsInstallGetsTheStateAgain() {
+    missEvents(1, 1 << 20, 6_000, 1);
+    forgetLogs();
+    int group = scenario.groupOf(0);
+    away.start();
+    scenario.awaitThat(
+        "the last piece",
+        () -> pieces.stream().anyMatch(each -> each.group() == group && each.last()));
+    Replica replica = replicaOn(away, group);
+    scenario.awaitThat(
+        "the install is given up",
+        () -> {
+          Discarding.discard(replica);
+          return scenario.simulation.coverage().count(CoverageMark.INSTALL_GIVEN_UP) > 0;
+        });
+    awaitCopies();
+
+    assertThat(begun.get(group)).isGreaterThan(1);
   }
 
   @Test

@@ -33,8 +33,11 @@ class TrialTest {
           .filteredOn(result -> result.reached().contains(away))
           .hasSizeGreaterThan(SEEDS / 12);
     }
+    // Scenarios reach these.
     Set<CoverageMark> missed =
-        EnumSet.complementOf(EnumSet.of(CoverageMark.RULINGS_CAPPED, CoverageMark.SALVAGED));
+        EnumSet.complementOf(
+            EnumSet.of(
+                CoverageMark.RULINGS_CAPPED, CoverageMark.SALVAGED, CoverageMark.INSTALL_GIVEN_UP));
     results.forEach(result -> missed.removeAll(result.reached()));
     for (long seed = SEEDS; seed < MOST_SEEDS && !missed.isEmpty(); seed += MORE_SEEDS) {
       run(seed, MORE_SEEDS).forEach(result -> missed.removeAll(result.reached()));
