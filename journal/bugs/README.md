@@ -255,7 +255,6 @@ No program can prevent these. Each file says why.
 | | [A run's ending waited for ever, on a signal that only its close would lower](ending-waits-for-its-own-signal.md) |
 | | [An endless timeout raises `OverflowError`, and a relative `ca_file` breaks after `chdir`](endless-timeout-and-relative-ca-file.md) |
 | | [A full buffer gives up events that lack more than its reserves hold](event-lacks-more-than-the-reserves.md) |
-| | [Saved events go unclaimed beside a dead node and one that crawls or stalls](events-go-unclaimed-beside-a-stalling-node.md) |
 | | [Events timed out while their salvaged group refused their fragments](events-time-out-at-an-uncopied-heir.md) |
 | | [The example readout can't restart after the retry window](example-readout-cannot-restart.md) |
 | | [The example sources exit when their gateway restarts](example-sources-end-with-their-gateway.md) |
@@ -286,6 +285,7 @@ No program can prevent these. Each file says why.
 | | [After a machine was restored with its memory, a returning node could give up a short history unreported](fork-outlasts-its-evidence.md) |
 | | [Old nodes swallowed puts after a forming anew with other credentials](formed-anew-with-other-credentials.md) |
 | | [A few nodes of a former cluster confirm a new client's puts](former-cluster-confirms-puts.md) |
+| | [After a neighbour's stalls, a former majority confirmed puts that a salvage had ruled out](former-majority-saves-after-stalls.md) |
 | | [One client's link could become any number of links between nodes](forward-chains.md) |
 | | [A freeze times out events whose fragments came in time](freeze-times-events-out.md) |
 | | [A client that froze before its first map blames the nodes](frozen-client-blames-the-nodes.md) |

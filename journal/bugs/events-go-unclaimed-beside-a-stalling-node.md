@@ -1,6 +1,10 @@
 # Saved events go unclaimed beside a dead node and one that crawls or stalls
 
-Status: fixed
+Status: open
+
+Harm: stall
+
+Meanwhile: Bring the dead node back, or give the stalling one its processor.
 
 **Found by** the testers of 0.17.0, models. In one run of four, `crawl.json` left 512 events unclaimed for over 35 s, and its slow node never found itself starved. With a node that was stopped for 2.6 s at a time, 300 events took 90 s, with gaps of 20 s.
 
@@ -11,8 +15,9 @@ Status: fixed
 3. **Links were closed after 2 s of silence.** A new one takes the slow node several turns, and a handshake may last 5 s. It was then heard, but heard nothing.
 4. **The sound node took itself to have been away.** Of three nodes it heard nobody during each stop, so it asked whether it had missed a salvage, and served nothing meanwhile. The next stop came before the answer, or before the end of its wait.
 
-**Fix.** [Peers judge by the silences that they see](../decisions/crawling-member.md#peers-judge), and tell the slow node. A follower that answers is chosen before one that doesn't. A silent peer's link stays until a new one is open. A stall that was to be expected is no absence.
+**Tried, and undone.** In edb136b8 [peers judged by the silences that they saw](../decisions/crawling-member.md#peers-judge). That ended these stalls in the simulator, but [it lost confirmed puts](former-majority-saves-after-stalls.md). Two things were unsettled even with it.
 
-**Cost.** For 3 s after a node has been silent, its next silence is noticed later: up to three times after one silence, and up to twenty times after several. Elections are timed as before. What is queued for a frozen node is kept for 12 s, where it was 2 s. Until `finalize` a node isn't told that it stalls, and cause 4 stays.
+- The 512 unclaimed events were never reproduced. All four runs at half scale finished every event, but so did all three of the old build.
+- On real processes, a member that ran for 30 ms after each stop of 2.6 s made elections take 20 to 40 s.
 
-**Test.** `StallingMemberScenarioTest`, whose nodes can't measure their processors.
+**Test.** Five tests of `StallingMemberScenarioTest` are expected to fail. In edb136b8 it has 18 combinations of roles and times, which all fail without that commit's rules.

@@ -60,7 +60,7 @@ Nine nodes and the load shared four cores of a busy host. Each row is one run of
 
 ## Peers judge
 
-The patience above rested on the slow node's own word, and [that failed](../bugs/events-go-unclaimed-beside-a-stalling-node.md). In 0.18.0 each node times its neighbours' silences instead, leaving out its own pauses (`Pace`).
+The patience above rested on the slow node's own word, and [that failed](../bugs/events-go-unclaimed-beside-a-stalling-node.md). In edb136b8 each node timed its neighbours' silences instead, leaving out its own pauses. **That commit was undone**, since [it lost confirmed puts after a salvage](../bugs/former-majority-saves-after-stalls.md). Its rules follow, for the next attempt.
 
 | A neighbour | Is then |
 |---|---|

@@ -11,7 +11,7 @@ A salvage of the controller forks history. Both sides go on counting groups, gen
 1. **A disk that missed a salvage of the controller is never heard again, and never emptied.** That salvage begins a `Lineage`, numbered by the clock and [sealed](a-clients-word.md), and marks all absent nodes as lost. Maps, packets and calls carry it.
 2. **Only two things cross the fence,** both from the later side: its map, or word that the other is shut out. A node gets the map only if the salvage listed it, and its own map is no newer than the one that was salvaged. So a survivor that went on with the former history is shut out too.
 3. **The controller names every other heir before it starts,** with a generation above that of each earlier one. So the controller is salvaged first. The naming ends the group's earlier generations.
-4. **A node that has been away asks before it serves.** It has been away after a start, or after 2 s of pause or silence. A silence doesn't count if it was [one more stall](../bugs/events-go-unclaimed-beside-a-stalling-node.md) of a neighbour that has itself heard this node throughout. One node that has not been away can answer for all. Otherwise it waits up to 3 s for every node and seed that doesn't refuse the link.
+4. **A node that has been away asks before it serves.** It has been away after a start, or after 2 s of pause or silence. One node that has not been away can answer for all. Otherwise it waits up to 3 s for every node and seed that doesn't refuse the link.
 
 ## The options
 

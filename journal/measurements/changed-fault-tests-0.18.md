@@ -115,3 +115,12 @@ It covers each test's difference from `a0c91769` to `9ede67be6`. Where it says s
 | `FinalizationTest`, `AccountsTest`, `DrainCommandTest`, `OwedTypesTest`, `PlantedBugTest`, `VolumesTest`, `testing/libraries` | New fields, arguments and set-up. No assertion went |
 
 The other changed files only gained cases. `testing/checker` did not change. The benchmark's own code was not read.
+
+## Later changes
+
+A further reader, a model, judged these as strict as before, or stricter: the planted bug's complaint, the split of `LibrariesTest` (whose guard against hangs is now for each file), and `SeedCheckTest`.
+
+Two changes have had no second reader.
+
+- `TrialTest` no longer asks its seeds to reach `INSTALL_GIVEN_UP`. `SlowTransferScenarioTest` reaches it directly.
+- `StallingMemberScenarioTest` keeps 4 of its 18 combinations, as expected failures of [a bug that is open again](../bugs/events-go-unclaimed-beside-a-stalling-node.md).

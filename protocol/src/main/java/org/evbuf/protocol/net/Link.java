@@ -61,11 +61,6 @@ public interface Link {
     return false;
   }
 
-  /** Whether its handshake has succeeded. It stays true once the link has ended. */
-  default boolean opened() {
-    return true;
-  }
-
   /**
    * Whether it is opening, and the other end has answered. The link then opens, or ends by itself
    * within seconds, and to dial again would only double the work of a node that is busy.

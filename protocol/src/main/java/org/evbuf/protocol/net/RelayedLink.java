@@ -109,12 +109,6 @@ final class RelayedLink implements Link {
   }
 
   @Override
-  public boolean opened() {
-    SocketLink socket = farEnd.socket;
-    return socket != null && socket.opened();
-  }
-
-  @Override
   public Release release() {
     return farEnd.socket().release();
   }

@@ -70,10 +70,8 @@ final class SocketLink implements Link {
 
   private State state = State.OPENING;
 
-  /** A {@link RelayedLink} reads these two from another thread. */
+  /** A {@link RelayedLink} reads it from another thread. */
   private volatile int level;
-
-  private volatile boolean opened;
 
   private boolean flushWanted;
   private boolean waitingForRoom;
@@ -208,11 +206,6 @@ final class SocketLink implements Link {
   @Override
   public boolean opening() {
     return state == State.OPENING;
-  }
-
-  @Override
-  public boolean opened() {
-    return opened;
   }
 
   @Override
@@ -579,7 +572,6 @@ final class SocketLink implements Link {
       }
 
       state = State.OPEN;
-      opened = true;
       handshakeDeadline.cancel(false);
       endTurn();
       if (flushWanted) {

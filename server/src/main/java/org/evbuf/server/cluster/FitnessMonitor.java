@@ -85,7 +85,6 @@ public final class FitnessMonitor {
 
   public void setNeighbours(Set<Long> nodes) {
     neighbours = nodes;
-    peers.links.setNeighbours(nodes);
   }
 
   /** Whether most of this node's clients are cut off from it. */
@@ -184,9 +183,7 @@ public final class FitnessMonitor {
   }
 
   private Reason ownFault() {
-    if (peers.links.seenToStall()) {
-      return Reason.STARVED;
-    } else if (peers.healthOf(peers.selfId()).overfull()) {
+    if (peers.healthOf(peers.selfId()).overfull()) {
       return Reason.OVERFULL;
     } else if (unreachable) {
       return Reason.UNREACHABLE;

@@ -86,16 +86,10 @@ public final class ReturnCheck {
     return open || knowsOfLaterLineage();
   }
 
-  /**
-   * A cut may be of any length, so the node asks as the cut ends. If its only neighbour stalls, it
-   * has not been away, and would ask for ever.
-   */
+  /** A cut may be of any length, so the node asks as the cut ends. */
   public void onHeard(long node) {
     long nowMs = clockMs.getAsLong();
-    if (nowMs - heardMs >= AWAY_MS
-        && cachedMap.hasNode(node)
-        && nowMs - beganMs >= AWAY_MS
-        && !peers.links.wokeAsUsual(node)) {
+    if (nowMs - heardMs >= AWAY_MS && cachedMap.hasNode(node) && nowMs - beganMs >= AWAY_MS) {
       begin();
     }
     heardMs = nowMs;

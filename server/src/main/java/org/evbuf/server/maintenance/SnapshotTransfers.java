@@ -229,10 +229,11 @@ public final class SnapshotTransfers {
 
   public void onAnswer(PeerMessage.StateAnswer answer) {
     for (Sending transfer : List.copyOf(sending)) {
-      boolean answered = transfer.offer.transfer() == answer.transfer();
-      if (answered && transfer.copy == null) {
+      if (transfer.offer.transfer() != answer.transfer()) {
+        continue;
+      } else if (transfer.copy == null) {
         begin(transfer, answer.accepted());
-      } else if (answered && !answer.accepted()) {
+      } else if (!answer.accepted()) {
         abandon(transfer, "the receiver has given it up");
       }
     }

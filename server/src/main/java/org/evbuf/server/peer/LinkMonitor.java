@@ -54,7 +54,6 @@ public final class LinkMonitor {
   private final Consumer<NodeDecision> decisions;
   private boolean anyDataLinkStalled;
   private boolean wantsLargeProbes;
-  private boolean seenToStall;
   private Fitness.Reason linkFault = Fitness.Reason.NONE;
   private long watchedMs;
   private long ranMs;
@@ -96,46 +95,11 @@ public final class LinkMonitor {
   }
 
   void onHeard(Peer peer, boolean onDataLink) {
-    long nowMs = ranMs();
-    if (givenUp(peer.id)) {
-      routes.onHeardAgain(peer.address, false);
-      routes.onHeardAgain(peer.address, true);
-    }
-    peer.keptItsPace = peer.pace.stalls() && nowMs - peer.heardRanMs < peers.patienceMs(peer.id);
-    peer.pace.onHeard(Math.min(nowMs, Math.max(peer.heardRanMs, peer.neighbourSinceMs)), nowMs);
-    peer.heardRanMs = nowMs;
-    peer.resetAtMs = Math.max(peer.resetAtMs, nowMs + resetMs(peer.id));
+    peer.heardRanMs = ranMs();
+    peer.resetAtMs = Math.max(peer.resetAtMs, ranMs() + resetMs(peer.id));
     if (onDataLink) {
-      peer.onDataMoved(clockMs.getAsLong(), nowMs);
+      peer.onDataMoved(clockMs.getAsLong(), ranMs());
     }
-  }
-
-  /** Only these keep in touch with this node, so no other's silence says anything. */
-  public void setNeighbours(Set<Long> neighbours) {
-    for (Peer peer : peers.all()) {
-      boolean awaited = neighbours.contains(peer.id) && peer.vouched;
-      peer.neighbourSinceMs =
-          awaited ? Math.min(peer.neighbourSinceMs, ranMs()) : Peer.NO_NEIGHBOUR;
-    }
-    // Not by the present time, as this node may have been stopped since it last read.
-    List<Peer> all = neighbours.stream().filter(node -> !givenUp(node)).map(peers::peerOf).toList();
-    long lastMs = all.stream().mapToLong(peer -> peer.heardMs).max().orElse(0);
-    List<Peer> heard = all.stream().filter(peer -> lastMs - peer.heardMs < RESET_MS).toList();
-    // Where each misses the other, the link is at fault, or both are starved.
-    seenToStall =
-        2 * heard.stream().filter(peer -> peer.seesUsStall && !peer.pace.stalls()).count()
-            > heard.size();
-  }
-
-  /** Whether the silence that the node has just ended was one more of its stalls, and no cut. */
-  public boolean wokeAsUsual(long node) {
-    Peer peer = peers.peerOf(node);
-    return peer.keptItsPace && peer.hearsUsSteadily;
-  }
-
-  /** Whether most of the neighbours that are heard say that this node stalls. */
-  public boolean seenToStall() {
-    return seenToStall;
   }
 
   /** See {@link PeerLinks#onDataArriving}. */
@@ -152,9 +116,9 @@ public final class LinkMonitor {
     peers.detours.onDirect(peer.id, true);
   }
 
-  /** After so much silence the links to the node are dialled afresh. */
+  /** After so much silence the links to the node are dialled afresh, and lose what they hold. */
   public long resetMs(long node) {
-    return RESET_MS * peers.paceOf(node);
+    return RESET_MS * Pace.of(peers.peerOf(node).health);
   }
 
   /** Whether the node has been silent for that long, while this one ran. */
@@ -290,7 +254,7 @@ public final class LinkMonitor {
         peer.data.restart();
         continue;
       }
-      int pacedMs = toldMs / peer.pace.factor();
+      int pacedMs = toldMs / Pace.of(peer.health);
       if (peer.control.tick(pacedMs, peer.spokeMs)) {
         routes.reset(peer.address, false);
         peers.greet(List.of(peer.id));
@@ -335,8 +299,8 @@ public final class LinkMonitor {
               other ->
                   other.address.equals(peer.address)
                       && nowMs - other.heardMs < PeerTable.LIVE_MS)) {
-        routes.dialAfresh(peer.address, false);
-        routes.dialAfresh(peer.address, true);
+        routes.reset(peer.address, false);
+        routes.reset(peer.address, true);
       }
     }
   }

@@ -3,12 +3,10 @@ package org.evbuf.server.peer;
 import java.util.ArrayList;
 import java.util.List;
 import org.evbuf.protocol.Fitness;
-import org.evbuf.server.peer.PeerMessage.YouStall;
 import org.evbuf.server.scheduler.TransitDelay;
 
 /** What a node knows of another, and of the links between them. */
 final class Peer {
-  static final long NO_NEIGHBOUR = Long.MAX_VALUE;
   private static final long NOT_ARRIVING = Long.MAX_VALUE;
 
   final long id;
@@ -45,20 +43,6 @@ final class Peer {
 
   /** It says that its data link to this node has stalled. */
   boolean missesUs;
-
-  /** It says that this node stalls. */
-  boolean seesUsStall;
-
-  /** It says that this node doesn't, which a packet of an older level can't. */
-  boolean hearsUsSteadily;
-
-  /** Its newest packet came as soon as its stalls gave reason to expect. */
-  boolean keptItsPace;
-
-  Pace pace = new Pace();
-
-  /** Since when it has shared a group with this node, by the time that this node has run. */
-  long neighbourSinceMs = NO_NEIGHBOUR;
 
   TransitDelay transit = new TransitDelay();
   int transitMs;
@@ -125,11 +109,6 @@ final class Peer {
       spokeMs = heardMs - transitMs;
       missesUs = forThisNode ? work.dataLinkStalled() : missesUs;
     }
-    if (forThisNode && !packet.work().onDataLink()) {
-      List<PeerMessage> messages = packet.messages();
-      seesUsStall = !messages.isEmpty() && messages.get(messages.size() - 1) instanceof YouStall;
-      hearsUsSteadily = !seesUsStall && packet.level() >= YouStall.LEVEL;
-    }
   }
 
   /** Its data link has brought a packet or a part of one, or has some that wait to be read. */
@@ -154,13 +133,9 @@ final class Peer {
     return toldMs < 0 || toldMs > PeerTable.LIVE_MS ? 0 : (int) toldMs;
   }
 
-  /** Its own verdict, and what shows only here: its stalls, and a cut that parts just these two. */
+  /** Its own verdict, and what only the links with it show, as a cut may part just two nodes. */
   Fitness fitness() {
-    Fitness own =
-        health
-            .load()
-            .fitness()
-            .atBest(pace.stalls() ? Fitness.Reason.SQUEEZED : Fitness.Reason.NONE);
+    Fitness own = health.load().fitness();
     if (control.stalled() || data.stalled()) {
       return own.atBest(Fitness.Reason.DEAF);
     }

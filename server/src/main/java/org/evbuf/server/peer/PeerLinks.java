@@ -29,22 +29,10 @@ public final class PeerLinks implements Link.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(PeerLinks.class);
   private static final long UNUSED_MS = 60_000;
 
-  /** A node that is silent for longer is replaced, and what is queued for it only takes memory. */
-  private static final long FORMER_MS = 10_000;
-
-  private static final long HEARD = Long.MAX_VALUE;
-
   private record Key(String address, boolean bulk) {}
 
   private static final class Route {
     @Nullable Link link;
-
-    /** An open link to a peer that fell silent. It carries the packets until {@code link} opens. */
-    @Nullable Link former;
-
-    /** When that is given up, or {@code HEARD} once the peer has been heard again. */
-    long formerUntilMs;
-
     long usedMs;
     long redialAtMs;
     long refusedMs = Long.MIN_VALUE;
@@ -107,12 +95,7 @@ public final class PeerLinks implements Link.Listener {
       route.link = bulk ? dialer.dialBulk(address, this) : dialer.dial(address, this);
       keys.put(route.link, key);
     }
-    if (route.former != null
-        && ((route.link != null && route.link.opened()) || route.usedMs >= route.formerUntilMs)) {
-      close(route.former);
-      route.former = null;
-    }
-    return route.former != null ? route.former : route.link;
+    return route.link;
   }
 
   boolean canSendBulk(String address) {
@@ -149,36 +132,6 @@ public final class PeerLinks implements Link.Listener {
     }
   }
 
-  /**
-   * As {@link #reset}, for a peer that is silent. If it is only stopped or starved, its link is
-   * sound and a new one may take it too long to open. So the old one stays until then.
-   */
-  void dialAfresh(String address, boolean bulk) {
-    Route route = routes.get(new Key(address, bulk));
-    if (route == null || (route.link != null && route.link.exchangingKeys())) {
-      return;
-    }
-    long untilMs = clockMs.getAsLong() + FORMER_MS;
-    if (route.link != null && route.link.opened()) {
-      close(route.former);
-      route.former = route.link;
-      route.formerUntilMs = untilMs;
-    } else {
-      close(route.link);
-      route.formerUntilMs = Math.min(route.formerUntilMs, untilMs);
-    }
-    route.link = null;
-    route.redialAtMs = 0;
-  }
-
-  /** If the new link then fails to open, the old one is taken back. */
-  void onHeardAgain(String address, boolean bulk) {
-    Route route = routes.get(new Key(address, bulk));
-    if (route != null) {
-      route.formerUntilMs = HEARD;
-    }
-  }
-
   void closeUnused() {
     long nowMs = clockMs.getAsLong();
     routes.values().removeIf(route -> nowMs - route.usedMs > UNUSED_MS && close(route));
@@ -189,16 +142,11 @@ public final class PeerLinks implements Link.Listener {
   }
 
   private boolean close(Route route) {
-    close(route.link);
-    close(route.former);
-    return true;
-  }
-
-  private void close(@Nullable Link link) {
-    if (link != null) {
-      keys.remove(link);
-      link.close();
+    if (route.link != null) {
+      keys.remove(route.link);
+      route.link.close();
     }
+    return true;
   }
 
   /** Whether a link to the address has failed to open since that time. */
@@ -235,14 +183,7 @@ public final class PeerLinks implements Link.Listener {
     if (key == null || route == null) {
       return;
     }
-    if (link.equals(route.former)) {
-      route.former = null;
-    } else if (route.formerUntilMs == HEARD) {
-      route.link = route.former;
-      route.former = null;
-    } else {
-      route.link = null;
-    }
+    route.link = null;
     route.refusedMs = ending == Link.Ending.BROKEN ? route.refusedMs : clockMs.getAsLong();
     route.redialAtMs = ending == Link.Ending.BROKEN ? 0 : clockMs.getAsLong() + Cadence.RESEND_MS;
     if (ending == Link.Ending.BROKEN && !key.bulk) {

@@ -9,7 +9,6 @@ import org.evbuf.protocol.FragmentTable;
 import org.evbuf.protocol.Fragments;
 import org.evbuf.protocol.NodeReport;
 import org.evbuf.protocol.Request;
-import org.evbuf.protocol.wire.Since;
 import org.evbuf.protocol.wire.Tag;
 import org.evbuf.server.controller.GroupLosses;
 import org.evbuf.server.events.DoneBlocks;
@@ -346,16 +345,6 @@ public sealed interface PeerMessage {
   record Relayed(
       long from, long to, boolean bulk, boolean missesYou, boolean getsYours, byte[] packet)
       implements PeerMessage {}
-
-  /**
-   * The receiver has lately been silent again and again. For as long as that holds, this ends each
-   * packet on the control link.
-   */
-  @Tag(67)
-  @Since(YouStall.LEVEL)
-  record YouStall() implements PeerMessage {
-    static final int LEVEL = 15;
-  }
 
   /** Says nothing, and tests whether a link carries large packets. */
   @Tag(65)

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongToIntFunction;
-import java.util.stream.Stream;
 import org.evbuf.protocol.ClusterMap;
 import org.evbuf.protocol.Fitness;
 import org.evbuf.protocol.Membership;
@@ -141,8 +140,6 @@ public final class PeerTable {
       peer.transit = new TransitDelay();
       peer.newestDataMs = Long.MIN_VALUE;
       peer.work = Packet.Work.NONE;
-      peer.pace = new Pace();
-      peer.neighbourSinceMs = Peer.NO_NEIGHBOUR;
     }
     int unreadMs = relayed || !packet.work().onDataLink() ? 0 : links.unreadMs(peer);
     peer.note(packet, packet.to() == self.id(), packet.yourBoot() == self.boot(), unreadMs);
@@ -191,12 +188,7 @@ public final class PeerTable {
 
   /** How long the node may be silent, or take over an answer. */
   public long patienceMs(long node) {
-    return LIVE_MS * paceOf(node);
-  }
-
-  /** See {@link Pace}. */
-  public int paceOf(long node) {
-    return peerOf(node).pace.factor();
+    return LIVE_MS * Pace.of(peerOf(node).health);
   }
 
   /** Whether it is down for another reason than silence. What it says is then out of date. */
@@ -340,9 +332,7 @@ public final class PeerTable {
             links.wantsLargeProbes(),
             roomForRuns,
             hopsToController),
-        !bulk && peer.pace.stalls() && log.level() >= PeerMessage.YouStall.LEVEL
-            ? Stream.concat(messages.stream(), Stream.of(new PeerMessage.YouStall())).toList()
-            : messages);
+        messages);
   }
 
   /** Sends each a packet in this turn, and so this node's health. */

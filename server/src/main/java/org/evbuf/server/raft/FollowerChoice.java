@@ -64,9 +64,7 @@ final class FollowerChoice {
     this.limits = limits;
     this.followers = followers;
     bestFirst =
-        // A dead one tells of no load, and would otherwise seem quicker than one that is behind.
-        Comparator.comparing((Progress each) -> !each.live())
-            .thenComparing(each -> !each.keepsUp() || each.match < firstIndex)
+        Comparator.comparing((Progress each) -> !each.keepsUp() || each.match < firstIndex)
             .thenComparing(this::resort)
             .thenComparing(each -> !isInMidRange(each))
             .thenComparingInt(

@@ -6,6 +6,7 @@ import org.evbuf.protocol.Fitness;
 import org.evbuf.server.controller.MapMachine;
 import org.evbuf.server.fitness.Assessor;
 import org.evbuf.server.peer.NodeLoad;
+import org.evbuf.server.peer.Pace;
 import org.evbuf.server.peer.PeerTable;
 import org.evbuf.server.raft.RaftPolicy;
 import org.evbuf.server.store.Store;
@@ -70,7 +71,7 @@ final class RolePolicy implements RaftPolicy {
 
   @Override
   public int paceOf(long node) {
-    return peers.paceOf(node);
+    return Pace.of(peers.healthOf(node));
   }
 
   @Override

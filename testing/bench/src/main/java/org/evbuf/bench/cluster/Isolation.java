@@ -91,11 +91,6 @@ final class Isolation {
     }
 
     @Override
-    public boolean opened() {
-      return real.opened();
-    }
-
-    @Override
     public String address() {
       return real.address();
     }

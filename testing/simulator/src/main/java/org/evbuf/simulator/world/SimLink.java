@@ -263,11 +263,6 @@ final class SimLink implements Link {
   }
 
   @Override
-  public boolean opened() {
-    return peer != null;
-  }
-
-  @Override
   public Role role() {
     return role;
   }
