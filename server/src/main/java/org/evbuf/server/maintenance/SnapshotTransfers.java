@@ -229,11 +229,10 @@ public final class SnapshotTransfers {
 
   public void onAnswer(PeerMessage.StateAnswer answer) {
     for (Sending transfer : List.copyOf(sending)) {
-      if (transfer.offer.transfer() != answer.transfer()) {
-        continue;
-      } else if (transfer.copy == null) {
+      boolean answered = transfer.offer.transfer() == answer.transfer();
+      if (answered && transfer.copy == null) {
         begin(transfer, answer.accepted());
-      } else if (!answer.accepted()) {
+      } else if (answered && !answer.accepted()) {
         abandon(transfer, "the receiver has given it up");
       }
     }
